@@ -69,7 +69,6 @@ public final class RollbackMark {
             if (isOld) {
                 store.awaitRoom();
                 store.appendAndSync(List.of(new JournalRecord.Amnesia(true), state.recovery()));
-                store.afterSync();
                 warnings.accept(
                         "This node's disk is empty or older than its last vote, "
                                 + (mark != null

@@ -23,8 +23,8 @@ final class BackgroundWork {
     static final int MAX_TASKS = 6;
 
     /**
-     * {@link #afterSync} applies up to this much itself, and leaves more to the executor, so that the next sync is not
-     * held up.
+     * Frames are applied this much at a time, so that a thread wakes seldom, and finds a partition in its cache for all the
+     * records of a batch. A reader applies what waits, so more would make it slow.
      */
     private static final int APPLYING_DUE_BYTES = Limits.MIB;
 
@@ -105,16 +105,6 @@ final class BackgroundWork {
             segments.schedule();
         }
         scheduleWhatIsDue();
-    }
-
-    /** On the appending thread, once its votes have left. It applies the last frame only if that is quick. */
-    void afterSync() {
-        long covered = journalBytes.get();
-        if (applying.behind() < APPLYING_DUE_BYTES && storeState.applyQueuedIfQuick()) {
-            applying.onDone(covered);
-        } else {
-            applying.schedule();
-        }
     }
 
     void onTime(long millis, boolean isRoomLeft) {

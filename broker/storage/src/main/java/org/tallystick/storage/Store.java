@@ -140,11 +140,6 @@ public final class Store implements Journal, History, AutoCloseable {
         writeFailure.throwIfAny();
     }
 
-    @Override
-    public void afterSync() {
-        backgroundWork.afterSync();
-    }
-
     /** From 0 while background work keeps up, to 1 when nothing more should be let in. It never blocks. */
     public double pressure() {
         return backgroundWork.pressure();

@@ -82,7 +82,6 @@ class RecyclingTest {
             }
             batches.forEach(batch -> written.put(new Height(batch.partition(), batch.height()), batch.hash()));
             store.appendAndSync(batchSource.certified(batches));
-            store.afterSync();
             store.locate(1, store.startHeight(1) + 1).ifPresent(place -> filesOfOldest.add(place.file()));
             if (second % 2 == 0) {
                 store.diskSpace(1000);

@@ -110,7 +110,6 @@ public final class StoreBenchmark {
             store.awaitRoom();
             store.appendAndSync(records);
             nanos[i] = System.nanoTime() - before;
-            store.afterSync();
             if (i % (1000 / PACE_MILLIS) == 0) {
                 var _ = store.diskSpace(1000);
             }

@@ -30,9 +30,4 @@ public final class EnvelopeSigner {
         }
         return envelopes;
     }
-
-    /** Call it once the envelopes are on their way. See {@link Journal#afterSync}. */
-    public void afterSend() {
-        journal.afterSync();
-    }
 }

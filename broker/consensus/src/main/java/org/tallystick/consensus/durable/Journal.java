@@ -9,7 +9,4 @@ public interface Journal {
      * throws, and the node must stop: a failed sync is never retried.
      */
     void appendAndSync(List<JournalRecord> records);
-
-    /** Offers the appending thread for work that no vote waits for, while the records are still in its cache. */
-    default void afterSync() {}
 }

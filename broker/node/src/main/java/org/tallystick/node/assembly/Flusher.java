@@ -64,6 +64,5 @@ public final class Flusher {
         signed.increment(envelopes.size());
         envelopes.forEach(platform.peers()::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
-        signer.afterSend();
     }
 }

@@ -237,7 +237,6 @@ public final class NodeRecovery {
             Journal journal = records -> {
                 store.awaitRoom();
                 store.appendAndSync(records);
-                store.afterSync();
             };
             return step.takeOn(new StoppedReplica(seat, stateOf.apply(store), journal, store));
         } catch (StorageException | RecoveryRefusedException e) {

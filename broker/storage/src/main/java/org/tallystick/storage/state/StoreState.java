@@ -33,8 +33,6 @@ import org.tallystick.storage.journal.Segments;
  * applies the queue, so answers are never stale and the appending thread never waits for a reader.
  */
 public final class StoreState implements TrimState {
-    private static final int QUICK_FRAMES = 2;
-
     /** A block's certificate, and its entries in a directory and the index. */
     private static final int BLOCK_COST_BYTES = 2048;
 
@@ -81,19 +79,6 @@ public final class StoreState implements TrimState {
             return;
         }
         lock.lock();
-        applyAndUnlock();
-    }
-
-    /** Like {@link #applyQueued}, but only if there is little to do and nobody is in the way. Returns whether it did. */
-    public boolean applyQueuedIfQuick() {
-        if (unapplied.get() > QUICK_FRAMES || !lock.tryLock()) {
-            return false;
-        }
-        applyAndUnlock();
-        return true;
-    }
-
-    private void applyAndUnlock() {
         try {
             // No more than were there at the start, or a fast appender would keep a reader here.
             for (int frames = unapplied.get(); frames > 0 && !queue.isEmpty(); frames--) {

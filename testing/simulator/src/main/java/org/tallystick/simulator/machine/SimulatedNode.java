@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.Journal;
-import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Heartbeat;
@@ -366,17 +365,7 @@ final class SimulatedNode implements Platform, PeerSender {
 
     @Override
     public Journal journal() {
-        return new Journal() {
-            @Override
-            public void appendAndSync(List<JournalRecord> records) {
-                machine.storage().append(store, records);
-            }
-
-            @Override
-            public void afterSync() {
-                store.afterSync();
-            }
-        };
+        return records -> machine.storage().append(store, records);
     }
 
     @Override

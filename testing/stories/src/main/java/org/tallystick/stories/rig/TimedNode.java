@@ -281,9 +281,7 @@ final class TimedNode implements Platform, NodeObserver {
 
     @Override
     public Journal journal() {
-        return new Journal() {
-            @Override
-            public void appendAndSync(List<JournalRecord> records) {
+        return records -> {
                 processor.charge(Prices.SYNC + Prices.SIGN);
                 for (JournalRecord record : records) {
                     processor.charge(rig.prices.toJournal(record));
@@ -292,12 +290,6 @@ final class TimedNode implements Platform, NodeObserver {
                             : 0;
                 }
                 store().appendAndSync(records);
-            }
-
-            @Override
-            public void afterSync() {
-                store().afterSync();
-            }
         };
     }
 
