@@ -21,6 +21,7 @@ import org.tallystick.storage.archive.KeepPolicy;
 /** Large batches are written once: their journal segments become history. */
 class KeptSegmentsTest {
     private static final int LARGE_BYTES = 70 * Limits.KIB;
+    private static final int SMALL_BYTES = 8 * Limits.KIB;
     private static final StoreOptions OPTIONS = new StoreOptions(512, 256 * Limits.KIB, 0, Limits.MIB);
 
     private final TestStore testStore = new TestStore(1);
@@ -136,6 +137,56 @@ class KeptSegmentsTest {
                 .isLessThan(40);
         assertThat(testStore.disk.usedBytes()).isLessThan(60L * 2 * LARGE_BYTES);
         assertThat(TestStore.scrubAll(store)).isEmpty();
+    }
+
+    @Test
+    void smallBatchesThatExpireWithinMinutesAreWrittenOnceOverExpiredSegments() {
+        var batchSource = new BatchSource(_ -> new Retention(60_000, Retention.UNLIMITED));
+        Store store = testStore.run(List.of(batchSource.createTopics(1, 8)));
+
+        int batches = publishFor(600, store, batchSource);
+
+        assertThat(testStore.disk.bytesWritten).isLessThan(batches * SMALL_BYTES * 13L / 10);
+        assertThat(testStore.disk.createdSegments)
+                .as("segments that were not reused, of about 100")
+                .isLessThan(30);
+        assertThat(store.startHeight(7)).isGreaterThan(batches * 3L / 4);
+        testStore.losePower();
+        assertThat(TestStore.scrubAll(testStore.start())).isEmpty();
+    }
+
+    @Test
+    void briefBatchesThatOutliveTheirRetentionAreSortedAfterAll() {
+        var batchSource = new BatchSource(_ -> new Retention(60_000, Retention.UNLIMITED));
+        Store store = testStore.run(List.of(batchSource.createTopics(1, 8)));
+        // This partition gets no checkpoint, so it is never trimmed.
+        for (int i = 0; i < 300; i++) {
+            store.appendAndSync(batchSource.certified(List.of(batchSource.batch(8, 0, new byte[SMALL_BYTES]))));
+            testStore.runBackground();
+        }
+        publishFor(30, store, batchSource);
+        assertThat(store.locate(8, 50).orElseThrow().file()).matches("history-[0-9]+\\.[0-9]");
+
+        publishFor(90, store, batchSource);
+
+        assertThat(store.locate(8, 50).orElseThrow().file()).matches("history-[0-9]+");
+        assertThat(TestStore.scrubAll(store)).isEmpty();
+    }
+
+    /** Returns how many batches went to partition 7. */
+    private int publishFor(int seconds, Store store, BatchSource batchSource) {
+        int batchesPerSecond = 5;
+        for (int second = 0; second < seconds; second++) {
+            batchSource.clockMillis += 1000;
+            batchSource
+                    .checkpointIfDue(7)
+                    .ifPresent(batch -> store.appendAndSync(batchSource.certified(List.of(batch))));
+            for (int i = 0; i < batchesPerSecond; i++) {
+                store.appendAndSync(batchSource.certified(List.of(batchSource.batch(7, 0, new byte[SMALL_BYTES]))));
+            }
+            passSeconds(testStore, store, 1);
+        }
+        return seconds * batchesPerSecond;
     }
 
     @Property(tries = 8, shrinking = ShrinkingMode.OFF)

@@ -100,7 +100,7 @@ final class ArchiveWrite {
                 unread.add(block);
             }
             file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
-            lifetime = lifetime.orLater(FileLifetime.of(block.lastTimeMillis(), block.retention()));
+            lifetime = lifetime.orLater(block.lifetime());
         }
         return file.finish(lifetime, 0);
     }
@@ -115,7 +115,7 @@ final class ArchiveWrite {
             ((IncomingBlock.JournalSource) block.source()).writePlacesTo(bytes.clear(), span.firstSegment());
             Checksums.append(bytes, 0);
             file.addScattered(block.start(), block.batchCount(), block.batchBytes(), bytes);
-            lifetime = lifetime.orLater(FileLifetime.of(block.lastTimeMillis(), block.retention()));
+            lifetime = lifetime.orLater(block.lifetime());
         }
         return file.finish(lifetime, keptBytes);
     }

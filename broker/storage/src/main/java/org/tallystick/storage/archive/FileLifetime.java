@@ -16,11 +16,14 @@ import org.tallystick.ledger.log.Retention;
 record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) implements Encodable {
     static final FileLifetime NONE = new FileLifetime(0, 0, 0);
 
+    /** A file is dying in the last of so many parts of its retention. */
+    private static final int DYING_PARTS = 4;
+
     static FileLifetime of(long newestMillis, Retention retention) {
         long end = Math.min(newestMillis, Retention.UNLIMITED) + retention.millis();
         long margin =
                 retention.millis() / 32 + 2 * retention.clockSlackMillis() + 2 * retention.checkpointIntervalMillis();
-        return new FileLifetime(end - retention.millis() / 4, end, end + margin);
+        return new FileLifetime(end - retention.millis() / DYING_PARTS, end, end + margin);
     }
 
     /** Its blocks are being trimmed one after another, so the last few are not worth moving. */
@@ -31,6 +34,15 @@ record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) imple
     /** A file that is still needed after it should have gone has had a retention lengthened, or a wrong date, and may stay for ever. */
     boolean isDyingAt(long millis) {
         return dyingFromMillis <= millis && millis < goneMillis;
+    }
+
+    boolean isBrief() {
+        return endMillis - dyingFromMillis <= KeepPolicy.BRIEF_RETENTION_SECONDS * 1000L / DYING_PARTS;
+    }
+
+    /** A brief file is sorted after all if it outlives its end. */
+    boolean isWorthSortingAt(long millis) {
+        return isBrief() ? millis >= goneMillis : !isDyingAt(millis);
     }
 
     FileLifetime orLater(FileLifetime other) {

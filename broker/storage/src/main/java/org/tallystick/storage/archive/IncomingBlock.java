@@ -33,6 +33,10 @@ public record IncomingBlock(
         return 2L * start.encode().length + certificateBytes + ENTRY_BYTES;
     }
 
+    FileLifetime lifetime() {
+        return FileLifetime.of(lastTimeMillis, retention);
+    }
+
     /**
      * Blocks of one class share a file, as they will expire at about the same time. Ages within a fifth or so of each
      * other are one class, so that a thousand different settings do not make a thousand files.

@@ -13,6 +13,9 @@ import org.tallystick.ledger.log.Limits;
  */
 public record KeepPolicy(int batchBytes, long diskBytesPerSecond, int percent, int tightPercent) {
     public static final int DEFAULT_DISK_MIB_PER_SECOND = 600;
+    /** Batches that are kept no longer are never sorted. Sorting speeds up reads from a cold disk, and they will be gone by then. */
+    public static final int BRIEF_RETENTION_SECONDS = 300;
+
     public static final KeepPolicy DEFAULT = onDisk(DEFAULT_DISK_MIB_PER_SECOND);
     public static final KeepPolicy NEVER = new KeepPolicy(Integer.MAX_VALUE, Long.MAX_VALUE / 8, 101, 101);
 

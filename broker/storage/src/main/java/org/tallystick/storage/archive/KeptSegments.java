@@ -48,7 +48,8 @@ final class KeptSegments {
         long leastBytes = isDiskTight ? 0 : keepPolicy.batchBytes();
         var byClass = new TreeMap<Integer, List<IncomingBlock>>();
         for (IncomingBlock block : incoming) {
-            if (block.batchBytes() >= leastBytes * block.batchCount()
+            if ((block.batchBytes() >= leastBytes * block.batchCount()
+                            || block.lifetime().isBrief())
                     && block.source() instanceof IncomingBlock.JournalSource source
                     && source.isAllInJournal()) {
                 byClass.computeIfAbsent(block.retentionClass(), _ -> new ArrayList<>())

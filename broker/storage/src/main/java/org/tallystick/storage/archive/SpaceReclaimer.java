@@ -182,7 +182,7 @@ final class SpaceReclaimer {
         FileSummary file = key == null ? null : index.summary(key).orElse(null);
         if (key != null
                 && file != null
-                && !file.lifetime().isDyingAt(trimmed.newestMillis())
+                && file.lifetime().isWorthSortingAt(trimmed.newestMillis())
                 && hasRoomFor(file.bytes())) {
             // It is read once and written once.
             if (!budget.spend(2 * file.bytes())) {

@@ -282,14 +282,13 @@ final class TimedNode implements Platform, NodeObserver {
     @Override
     public Journal journal() {
         return records -> {
-                processor.charge(Prices.SYNC + Prices.SIGN);
-                for (JournalRecord record : records) {
-                    processor.charge(rig.prices.toJournal(record));
-                    unsyncedBytes += record instanceof JournalRecord.Held held
-                            ? held.batch().sizeBytes()
-                            : 0;
-                }
-                store().appendAndSync(records);
+            processor.charge(Prices.SYNC + Prices.SIGN);
+            for (JournalRecord record : records) {
+                processor.charge(rig.prices.toJournal(record));
+                unsyncedBytes +=
+                        record instanceof JournalRecord.Held held ? held.batch().sizeBytes() : 0;
+            }
+            store().appendAndSync(records);
         };
     }
 
