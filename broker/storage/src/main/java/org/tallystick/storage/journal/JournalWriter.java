@@ -89,7 +89,7 @@ public final class JournalWriter {
         String file = Segments.name(segment);
         JournalFrame frame;
         try {
-            frame = write(file, records);
+            frame = write(file, RecordCodec.withQuorumsBeforeCommits(records));
             // P1: a vote leaves the node only after this returns. A crash before then leaves at most this frame torn,
             // because no earlier frame shares a block with it.
             disk.sync(file);

@@ -1,6 +1,8 @@
 package org.tallystick.storage.journal;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -47,6 +49,22 @@ public final class RecordCodec {
 
     public RecordCodec(AppNumbers apps) {
         this.apps = apps;
+    }
+
+    /**
+     * A replica records its commits just before the quorum that allowed them, and they are short only if they follow it. The
+     * order changes nothing else: a commit and a quorum set different parts of the state, and a frame is kept or lost whole.
+     */
+    public static List<JournalRecord> withQuorumsBeforeCommits(List<JournalRecord> records) {
+        var ordered = new ArrayList<JournalRecord>(records.size());
+        int commits = 0;
+        for (JournalRecord record : records) {
+            boolean isLock = record instanceof JournalRecord.Proven proven
+                    && proven.quorum().phase() == Phase.PREPARE;
+            ordered.add(ordered.size() - (isLock ? commits : 0), record);
+            commits = record instanceof JournalRecord.Committed ? commits + 1 : 0;
+        }
+        return ordered;
     }
 
     public void write(ByteWriter out, JournalRecord record) {
