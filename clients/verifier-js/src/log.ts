@@ -74,7 +74,7 @@ function readSliceStart(reader: Reader) {
   const encodedApp = reader.since(start);
   const instance = reader.u64(63n);
   const expiresAtMillis = reader.u64();
-  must(instance < 1n << 62n || expiresAtMillis > 0n, "a named ID's instance is out of range");
+  must(instance < 1n << 62n || expiresAtMillis > 1n, "a named ID's instance is out of range");
   const partition = reader.u32();
   reader.u64(); // session
   reader.u64(); // previous session

@@ -22,7 +22,7 @@ export interface ReceiptVerdict extends Valid, Place {
   /** The member is the one that held the seat at the time. The app's name is that member's word. */
   publisher: { member: string; app: string };
   instance: string;
-  /** When the publisher ID expires, or "0" for a named one. */
+  /** When the publisher ID expires, or "0" for a named one and "1" for an app-wide one. */
   expiresAtMillis: string;
   sequence: string;
   recordHash: string;

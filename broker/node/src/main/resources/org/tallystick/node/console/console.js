@@ -328,7 +328,7 @@ n.length!==64)return!1;let o=ar(Xt(n.subarray(0,32),e,t)),r=ut(Xt(o,n.subarray(3
 ht.leaf,...e);function tl(e){let t=e;for(;t.length>1;){let n=[];for(let o=0;o<t.length;o+=2){let r=t[o+1];n.push(r?pt(ht.node,t[o],r):t[o])}t=n}return t[0]}function Ga(e,t,n){k(t<n,"a path's index is \
 outside its tree");let o=[];for(let r=t,s=n-1n;s>0n;r>>=1n,s>>=1n){let i=(r&1n)===1n;(i||r<s)&&o.push({sibling:e.hash(),isOnLeft:i})}return o}function An(e){let t=e.u16(),n=e.u16();return{index:t,size:n,
 steps:Ga(e,BigInt(t),BigInt(n))}}function ds(e){let t=e.u64(),n=e.u64();return{index:t,size:n,steps:Ga(e,t,n)}}function Ft(e,t){return e.steps.reduce((n,{sibling:o,isOnLeft:r})=>r?pt(ht.node,o,n):pt(ht.
-node,n,o),t)}var nl=1114112,Kp=4096,Yp=4096,Zp=1e3,Qp=31,Xp=4,Jp=16,ed=2097152;function Qa(e){let t=e.position,n=e.u8(),o=e.name(),r=e.key();e.key();let s=e.since(t),i=e.u64(63n),l=e.u64();k(i<1n<<62n||l>0n,"a nam\
+node,n,o),t)}var nl=1114112,Kp=4096,Yp=4096,Zp=1e3,Qp=31,Xp=4,Jp=16,ed=2097152;function Qa(e){let t=e.position,n=e.u8(),o=e.name(),r=e.key();e.key();let s=e.since(t),i=e.u64(63n),l=e.u64();k(i<1n<<62n||l>1n,"a nam\
 ed ID's instance is out of range");let a=e.u32();return e.u64(),e.u64(),{member:n,app:o,signingKey:r,encodedApp:s,instance:i,expiresAtMillis:l,partition:a,firstSequence:e.u64()}}function Xa(e){let t=e.
 position;return{path:An(e),signature:e.sig(),credential:e.sig(),encoded:e.since(t)}}function Ja(e){let t=e.position;return{...Qa(e),count:e.u16(),recordsRoot:e.hash(),encodedHeader:e.since(t),authorship:Xa(
 e)}}function td(e){let t=e.position,n=Qa(e),o=e.since(t),r=Xa(e),s=e.bytes();k(s.length<=nl+4,"a slice is too large");let i=[],l=new Ke(s);do k(i.length<Kp,"a slice has too many records"),i.push(l.bytes());while(!l.

@@ -78,7 +78,7 @@ public final class ReceiptVerifier {
         in.hash(); // its agreement key
         byte[] appId = in.since(sliceStart);
         boolean isRenewable = in.u63() >>> 62 != 0;
-        boolean idExpires = in.u64() != 0;
+        boolean idExpires = in.u64() > 1;
         require(idExpires || !isRenewable, "a named ID's instance is out of range");
         byte[] publisherId = in.since(sliceStart);
         int partition = in.u32();
