@@ -55,3 +55,16 @@ Idle groups used to be dropped after 30 days. They now stay until the room is ne
 | **Up to half of the share, and a sixteenth beyond a full one** | Chosen. |
 
 The reserve lets a member hold a sixteenth more than before. If all do so while two lie at their worst, that is over the stated disk, and the nodes' own guard against a full disk is what holds.
+
+## A cap for each app
+
+One app's debug topic filled its member's share, and another app's payments timed out. A member had no remedy of its own. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| A rate that adds up to the cap over the retention | It exists, and forbids every burst. |
+| Stop an app once its member's total reaches some level. | It needs no state, but a small app is then stopped by a large one's bytes. |
+| An exact sum for each app under each mark | 24 bytes of memory for each small slice under an invented name: about 3.5 GB for a share of 73 GiB. |
+| **Charge each completed mebibyte of a partition to the app that completes it.** | Chosen. It follows from the batches alone, so it survives restarts, and takes at most one sum for each MiB. |
+
+With 10 MiB spread over 200 partitions, `SharesTest` holds the count to between 8 and 12 MiB. A summary from level 1 has no such sums, so nodes may differ, and only homes enforce the cap.

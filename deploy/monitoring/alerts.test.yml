@@ -468,6 +468,112 @@ tests:
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickConnectionsRunningOut, exp_alerts: []}
 
+  - name: TallystickDiskShareFillingUp fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_disk_used_bytes{member="a",group="0",peer="b"}', values: 850x60}
+      - {series: 'tallystick_shares_disk_limit_bytes{member="a",group="0",peer="b"}', values: 1000x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskShareFillingUp
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "The apps of b have nearly filled its share of the disks.", runbook: "docs/guides/operations.md#tallystickdisksharefillingup"}
+  - name: TallystickDiskShareFillingUp stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_disk_used_bytes{member="a",group="0",peer="b"}', values: 750x60}
+      - {series: 'tallystick_shares_disk_limit_bytes{member="a",group="0",peer="b"}', values: 1000x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickDiskShareFillingUp, exp_alerts: []}
+
+  - name: TallystickRegistersFillingUp fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_registers_percent{member="a",group="0"}', values: 85x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickRegistersFillingUp
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The commits of a have nearly filled their allowance.", runbook: "docs/guides/operations.md#tallystickregistersfillingup"}
+  - name: TallystickRegistersFillingUp stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_registers_percent{member="a",group="0"}', values: 75x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickRegistersFillingUp, exp_alerts: []}
+
+  - name: TallystickAppNearItsCap fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_app_bytes_fullest_percent{member="a",group="0"}', values: 85x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickAppNearItsCap
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "An app of a has nearly reached its cap.", runbook: "docs/guides/operations.md#tallystickappnearitscap"}
+  - name: TallystickAppNearItsCap stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_app_bytes_fullest_percent{member="a",group="0"}', values: 75x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickAppNearItsCap, exp_alerts: []}
+
+  - name: TallystickGovernanceShareFillingUp fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_governance_authority_used_bytes{member="a",group="0",peer="b"}', values: 850x60}
+      - {series: 'tallystick_shares_governance_authority_limit_bytes{member="a",group="0",peer="b"}', values: 1000x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickGovernanceShareFillingUp
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "The share of b in the governance log is nearly used up.", runbook: "docs/guides/operations.md#tallystickgovernancesharefillingup"}
+  - name: TallystickGovernanceShareFillingUp stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_governance_apps_used_bytes{member="a",group="0",peer="b"}', values: 750x60}
+      - {series: 'tallystick_shares_governance_apps_limit_bytes{member="a",group="0",peer="b"}', values: 1000x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickGovernanceShareFillingUp, exp_alerts: []}
+
+  - name: TallystickPublisherIdsRunningOut fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_publisher_ids_stock_percent{member="a",group="0"}', values: 85x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickPublisherIdsRunningOut
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "Publisher IDs are running out at the node of a.", runbook: "docs/guides/operations.md#tallystickpublisheridsrunningout"}
+  - name: TallystickPublisherIdsRunningOut stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_publisher_ids_fullest_percent{member="a",group="0",peer="b"}', values: 75x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickPublisherIdsRunningOut, exp_alerts: []}
+
+  - name: TallystickProposalAwaitsVote fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_proposals_awaiting_vote{member="a",group="0"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickProposalAwaitsVote
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "A proposal awaits the vote of a.", runbook: "docs/guides/operations.md#tallystickproposalawaitsvote"}
+  - name: TallystickProposalAwaitsVote stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_proposals_awaiting_vote{member="a",group="0"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickProposalAwaitsVote, exp_alerts: []}
+
   - name: TallystickClockWrong fires
     interval: 1m
     input_series:

@@ -173,6 +173,58 @@ groups:
           summary: "The node of {{ $labels.member }} will soon turn apps away."
           runbook: docs/guides/operations.md#tallystickconnectionsrunningout
 
+      - alert: TallystickDiskShareFillingUp
+        expr: tallystick_shares_disk_used_bytes / tallystick_shares_disk_limit_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The apps of {{ $labels.peer }} have nearly filled its share of the disks."
+          runbook: docs/guides/operations.md#tallystickdisksharefillingup
+
+      - alert: TallystickRegistersFillingUp
+        expr: tallystick_shares_registers_percent > 80
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The commits of {{ $labels.member }} have nearly filled their allowance."
+          runbook: docs/guides/operations.md#tallystickregistersfillingup
+
+      - alert: TallystickAppNearItsCap
+        expr: tallystick_shares_app_bytes_fullest_percent > 80
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An app of {{ $labels.member }} has nearly reached its cap."
+          runbook: docs/guides/operations.md#tallystickappnearitscap
+
+      - alert: TallystickGovernanceShareFillingUp
+        expr: >
+          tallystick_shares_governance_apps_used_bytes / tallystick_shares_governance_apps_limit_bytes > 0.8
+          or tallystick_shares_governance_authority_used_bytes / tallystick_shares_governance_authority_limit_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The share of {{ $labels.peer }} in the governance log is nearly used up."
+          runbook: docs/guides/operations.md#tallystickgovernancesharefillingup
+
+      - alert: TallystickPublisherIdsRunningOut
+        expr: >
+          tallystick_shares_publisher_ids_stock_percent > 80
+          or max without (peer) (tallystick_shares_publisher_ids_fullest_percent) > 95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Publisher IDs are running out at the node of {{ $labels.member }}."
+          runbook: docs/guides/operations.md#tallystickpublisheridsrunningout
+
+      - alert: TallystickProposalAwaitsVote
+        expr: tallystick_proposals_awaiting_vote > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A proposal awaits the vote of {{ $labels.member }}."
+          runbook: docs/guides/operations.md#tallystickproposalawaitsvote
+
       - alert: TallystickClockWrong
         expr: abs(tallystick_clock_seconds - timestamp(tallystick_clock_seconds)) > 5
         for: 5m

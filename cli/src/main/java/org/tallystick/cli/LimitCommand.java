@@ -40,6 +40,9 @@ final class LimitCommand {
             if (!limits.creatorsOf(member).equals(AppSet.of(member))) {
                 table.add(member, "creators", limits.creatorsOf(member));
             }
+            for (String app : new TreeSet<>(limits.appBytesOf(member).keySet())) {
+                table.add(member + "/" + app, "app-bytes", Limit.RETAINED_BYTES.describe(limits.bytesOf(member, app)));
+            }
             for (String app : new TreeSet<>(limits.appRatesOf(member).keySet())) {
                 table.add(
                         member + "/" + app,

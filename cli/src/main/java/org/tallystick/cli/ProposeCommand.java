@@ -16,6 +16,7 @@ import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.RetirePublishers;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.SetAppBytes;
 import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.SetLevel;
@@ -187,6 +188,21 @@ final class ProposeCommand {
                     boolean isByQuorum,
             @Mixin ProposalOptions proposal) {
         proposal.propose(new SetLevel(level, isByQuorum));
+    }
+
+    @Command(
+            name = "app-bytes",
+            description = "Cap what one of your own apps may hold of your share of the disks. It takes effect at once.")
+    void appBytes(
+            @Parameters(
+                            index = "0",
+                            paramLabel = "APP",
+                            description = "Or '*' for each app that has no cap of its own.")
+                    String app,
+            @Parameters(index = "1", paramLabel = "BYTES", description = "Such as 10GiB, or 'unlimited'.") String size,
+            @Mixin ProposalOptions proposal) {
+        long bytes = LimitCommand.parse(Limit.RETAINED_BYTES, size);
+        proposal.propose((_, member) -> List.of(new SetAppBytes(member, app, bytes)));
     }
 
     @Command(name = "app-rate", description = "Hold one of your own apps to a rate. It takes effect at once.")

@@ -86,6 +86,7 @@ import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -614,6 +615,17 @@ public final class Replica {
         return IntStream.range(0, env.seat().size())
                 .mapToObj(member -> SharesInUse.of(member, core, clock.wallMillis))
                 .toList();
+    }
+
+    /** How many open proposals this node's member has yet to vote on. */
+    public long proposalsAwaitingVote() {
+        Catalog catalog = partitions.catalog();
+        String own = catalog.roster().memberName(env.seat().member());
+        return catalog.decisions().all().stream()
+                .filter(decision -> decision.stateAt(clock.wallMillis) == Decision.State.OPEN
+                        && !decision.side(true, catalog.roster()).contains(own)
+                        && !decision.side(false, catalog.roster()).contains(own))
+                .count();
     }
 
     /** By member. */

@@ -20,6 +20,8 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.SetAppBytes;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.governance.TopicCreationRules;
@@ -149,7 +151,12 @@ class SharesTest {
     }
 
     private int mebibytesTakenIn(int partition) {
-        MemoryGroup.App app = group.newApp(BANK, "filler");
+        return mebibytesTakenFrom("filler", partition);
+    }
+
+    /** Under new keys. */
+    private int mebibytesTakenFrom(String name, int partition) {
+        MemoryGroup.App app = group.newApp(BANK, name);
         bank.refusals.clear();
         int sent = 0;
         while (sent < 200 && !bank.refusals.contains(Refusal.OVER_DISK_SHARE)) {
@@ -174,6 +181,42 @@ class SharesTest {
 
         assertThat(mebibytesTakenIn(registers)).isEqualTo(35);
         assertThat(mebibytesTakenIn(1)).isEqualTo(35);
+    }
+
+    private void capAlone(String app, long mebibytes) {
+        var cap = new SetAppBytes(group.roster.memberName(BANK), app, mebibytes * Limits.MIB);
+        group.govern(group.proposal(new Motion(BANK, mebibytes, Retention.UNLIMITED, "", List.of(cap))));
+    }
+
+    @Test
+    void anAppAtTheCapThatItsMemberHasSetWaitsAloneUntilItsRecordsAreTrimmed() {
+        group.createPartitions(MEMBERS);
+        capAlone(SetAppBytes.EACH_APP, 4);
+        capAlone("payments", 9);
+
+        assertThat(mebibytesTakenFrom("debug", 1)).isEqualTo(4);
+        assertThat(mebibytesTakenFrom("debug", 2)).isZero();
+        assertThat(mebibytesTakenFrom("payments", 1)).isEqualTo(9);
+        assertThat(witness.replica.sharesInUse().get(BANK).fullestAppPercent()).isEqualTo(100);
+        publish(group.newApp(BANK + 1, "debug"), 1, 0, TINY);
+
+        group.enact(new SetRetention("topic", Retention.SHORTEST));
+        group.runUntil(() -> bank.replica.sharesInUse().get(BANK).fullestAppPercent() == 0);
+        publish(group.newApp(BANK, "debug"), 5, 0, TINY);
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void anAppsSmallMessagesAllOverManyPartitionsCountTowardsItsCap() {
+        group.createPartitions(200);
+        capAlone("debug", 20);
+        MemoryGroup.App debug = group.newApp(BANK, "debug");
+
+        for (int partition = 1; partition <= 200; partition++) {
+            publish(debug, partition, 0, List.of(new byte[Limits.MIB / 20]));
+        }
+
+        assertThat(bank.replica.sharesInUse().get(BANK).fullestAppPercent()).isBetween(40L, 60L);
     }
 
     @Test

@@ -2,10 +2,12 @@ package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -39,10 +41,15 @@ public final class LogSummary implements Encodable {
 
     private static final long NO_MARK = -1;
 
+    // The flags at the end of its byte form. Level 1 had only the first.
+    private static final int LACKS_MARKS = 1;
+    private static final int HAS_APPS = 2;
+
     private final Accumulator history;
 
     private final TrimPoints trimPoints;
     private final RetainedBytes retained;
+    private RetainedBytes retainedByApps = new RetainedBytes();
 
     /** The earliest time of any mark, if there is one. It is needed after every batch. */
     private long oldestMarkMillis;
@@ -99,6 +106,7 @@ public final class LogSummary implements Encodable {
 
     public LogSummary copy() {
         var copy = new LogSummary(history.copy(), trimPoints.copy(), retained.copy(), totalBytes);
+        copy.retainedByApps = retainedByApps.copy();
         copy.uncoveredBytes = uncoveredBytes;
         copy.uncoveredSinceMillis = uncoveredSinceMillis;
         copy.lastCheckpointMillis = lastCheckpointMillis;
@@ -150,6 +158,11 @@ public final class LogSummary implements Encodable {
         retained.addTo(bytesByMember, sign);
     }
 
+    /** Tells about how much each app has above the trim point, in parts. The app is named as in a row's key. */
+    public void forEachAppsBytes(LongLongConsumer appAndBytes) {
+        retainedByApps.forEach(appAndBytes);
+    }
+
     /** The size of the batches of records that a move of the trim point to there would drop. */
     public long bytesFreedBy(Snapshot trimPoint) {
         return Math.min(totalBytes, trimPoint.totalBytes()) - start().totalBytes();
@@ -172,11 +185,17 @@ public final class LogSummary implements Encodable {
     }
 
     public void add(Batch batch) {
+        add(batch, (_, _) -> {});
+    }
+
+    /** @param appAndBytes hears how a batch of records changes what {@link #forEachAppsBytes} tells */
+    public void add(Batch batch, LongLongConsumer appAndBytes) {
         history.append(batch.hash());
         epoch = batch.header().epoch();
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint == null) {
+            retainedByApps.addSamples(batch, totalBytes, appAndBytes);
             totalBytes += batch.sizeBytes();
             uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
             uncoveredBytes += batch.sizeBytes();
@@ -190,13 +209,16 @@ public final class LogSummary implements Encodable {
         boolean agesInStrides = batch.header().level() >= FormatLevel.SECOND;
         trimPoints.postpone(agesInStrides ? uncountedMillis(time, checkpoint.retention()) : 0);
         if (uncoveredBytes > 0) {
+            retained.chargeCheckpoint();
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
+            retainedByApps.onMark(trimPoints.lastHeight(), checkpoint.here().height());
             trimPoints.add(time + doubtMillis(time, checkpoint.retention()), checkpoint.here());
             thinOutMarks(checkpoint.retention(), agesInStrides ? Ageing.spareMillis(checkpoint.retention()) : 0);
         }
         lacksMarks = lacksMarks && checkpoint.start().height() < start().height();
         trimPoints.trimTo(checkpoint.start());
         retained.trimTo(checkpoint.start().height());
+        retainedByApps.trimTo(checkpoint.start().height());
         onMarksChanged();
         uncoveredBytes = 0;
         uncoveredSinceMillis = 0;
@@ -289,6 +311,7 @@ public final class LogSummary implements Encodable {
                                     LEAST_STEP_BYTES,
                                     retention.bytes()))) {
                 retained.merge(trimPoints.height(mark), trimPoints.height(next));
+                retainedByApps.merge(trimPoints.height(mark), trimPoints.height(next));
                 trimPoints.remove(mark);
             }
         }
@@ -351,7 +374,8 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary read(ByteReader in) {
-        var summary = new LogSummary(Accumulator.read(in), TrimPoints.read(in), RetainedBytes.read(in), in.u64());
+        var summary = new LogSummary(
+                Accumulator.read(in), TrimPoints.read(in), RetainedBytes.read(in, ByteReader::u8), in.u64());
         summary.uncoveredBytes = in.u64();
         summary.uncoveredSinceMillis = in.u64();
         summary.lastCheckpointMillis = in.u64();
@@ -360,16 +384,20 @@ public final class LogSummary implements Encodable {
         summary.checkpointedIn = in.u32();
         summary.rows = in.u64();
         summary.lastRemoval = RowRemoval.read(in);
-        summary.lacksMarks = in.bool();
+        int flags = in.u8();
+        MalformedException.require(flags <= (LACKS_MARKS | HAS_APPS), "a log's summary has an unknown flag");
+        summary.lacksMarks = (flags & LACKS_MARKS) != 0;
+        if ((flags & HAS_APPS) != 0) {
+            summary.retainedByApps = RetainedBytes.read(in, ByteReader::i64);
+        }
         return summary;
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(history)
-                .put(trimPoints)
-                .put(retained)
-                .i64(totalBytes)
+        out.put(history).put(trimPoints);
+        retained.write(out, member -> out.u8((int) member));
+        out.i64(totalBytes)
                 .i64(uncoveredBytes)
                 .i64(uncoveredSinceMillis)
                 .i64(lastCheckpointMillis)
@@ -378,7 +406,10 @@ public final class LogSummary implements Encodable {
                 .u32(checkpointedIn)
                 .i64(rows)
                 .put(lastRemoval)
-                .bool(lacksMarks);
+                .u8((lacksMarks ? LACKS_MARKS : 0) | (retainedByApps.isEmpty() ? 0 : HAS_APPS));
+        if (!retainedByApps.isEmpty()) {
+            retainedByApps.write(out, out::i64);
+        }
     }
 
     @Override

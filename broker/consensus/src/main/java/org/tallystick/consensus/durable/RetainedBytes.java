@@ -2,30 +2,41 @@ package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.LongLongConsumer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.Slice;
 
 /**
  * How much of what a partition still holds was published by each member's apps. A partition is trimmed only to one of its
- * {@link TrimPoints}, so one sum for each member between two marks is exact.
+ * {@link TrimPoints}, so one sum for each member between two marks is exact. A second instance has {@linkplain #addSamples estimates}
+ * for single apps.
  */
-public final class RetainedBytes implements Encodable {
+public final class RetainedBytes {
     /** Each slice also stands for its part of a batch's header. */
     private static final int SLICE_OVERHEAD_BYTES = 128;
 
     /** About the size of a checkpoint. Those who bring one about pay for it, or a tiny message a minute would be almost free. */
     static final int CHECKPOINT_BYTES = 512;
 
+    /** The unit in which apps' bytes are counted. */
+    static final int SAMPLE_BYTES = Limits.MIB;
+
+    /** Of one member under one mark. Beyond that the smallest gives way (P9). It is more than there can be members. */
+    private static final int MAX_APPS_PER_MARK = 64;
+
     private static final int MAX_SUMS = 1 << 21;
     private static final long AFTER_LAST_MARK = Long.MAX_VALUE;
 
-    // A sum's fields: the height of the mark that covers it, the member, and the bytes.
+    // A sum's fields: the height of the mark that covers it, the member or app that pays, and the bytes.
     private static final int MARK = 0;
-    private static final int MEMBER = 1;
+    private static final int PAYER = 1;
     private static final int BYTES = 2;
     private static final int FIELDS = 3;
 
@@ -67,37 +78,81 @@ public final class RetainedBytes implements Encodable {
         }
     }
 
-    private void add(long mark, long member, long bytes) {
+    /**
+     * Charges a whole mebibyte to the app whose slice completes one in the partition's log. Exact sums would take memory for every app that
+     * sends one small message (P9). Partitions begin at different points of their first mebibyte, so many small ones count fairly too.
+     *
+     * @param bytesBefore the size of all the partition's earlier batches of records
+     */
+    void addSamples(Batch batch, long bytesBefore, LongLongConsumer alsoTo) {
+        long from = bytesBefore + Math.floorMod(batch.partition() * 0x9e377L, SAMPLE_BYTES);
+        long end = from + batch.sizeBytes();
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size() && from / SAMPLE_BYTES < end / SAMPLE_BYTES; i++) {
+            long to = i == slices.size() - 1
+                    ? end
+                    : Math.min(end, from + slices.get(i).sizeBytes());
+            long bytes = (to / SAMPLE_BYTES - from / SAMPLE_BYTES) * SAMPLE_BYTES;
+            if (bytes > 0) {
+                long app = slices.get(i).header().publisher().rowKey().name();
+                add(AFTER_LAST_MARK, app, bytes, alsoTo);
+            }
+            from = to;
+        }
+    }
+
+    private void add(long mark, long payer, long bytes) {
+        add(mark, payer, bytes, (_, _) -> {});
+    }
+
+    /** @param onChange hears by how much each payer's total changes */
+    private void add(long mark, long payer, long bytes, LongLongConsumer onChange) {
+        int smallest = -1;
+        int ofItsMember = 0;
         for (int at = length - FIELDS; at >= 0 && sums[at + MARK] == mark; at -= FIELDS) {
-            if (sums[at + MEMBER] == member) {
+            if (sums[at + PAYER] == payer) {
                 sums[at + BYTES] += bytes;
+                onChange.accept(payer, bytes);
                 return;
+            } else if (RowKey.memberIn(sums[at + PAYER]) == RowKey.memberIn(payer)) {
+                ofItsMember++;
+                smallest = smallest < 0 || sums[at + BYTES] <= sums[smallest + BYTES] ? at : smallest;
             }
         }
+        if (ofItsMember >= MAX_APPS_PER_MARK) {
+            if (bytes < sums[smallest + BYTES]) {
+                return;
+            }
+            onChange.accept(sums[smallest + PAYER], -sums[smallest + BYTES]);
+            length -= FIELDS;
+            System.arraycopy(sums, smallest + FIELDS, sums, smallest, length - smallest);
+        }
+        onChange.accept(payer, bytes);
         if (length == sums.length) {
             sums = Arrays.copyOf(sums, 2 * length + FIELDS);
         }
         sums[length + MARK] = mark;
-        sums[length + MEMBER] = member;
+        sums[length + PAYER] = payer;
         sums[length + BYTES] = bytes;
         length += FIELDS;
     }
 
-    /**
-     * Puts all that lies above the previous mark under the new one. Each member that has published since the last checkpoint pays
-     * for this one in full, so what it pays does not depend on the others.
-     */
-    void onMark(long previousHeight, long height) {
+    /** Each member that has published since the last checkpoint pays for this one in full, so what it pays does not depend on the others. */
+    void chargeCheckpoint() {
         for (int at = length - FIELDS; at >= 0 && sums[at + MARK] == AFTER_LAST_MARK; at -= FIELDS) {
             // Only the governance log has sums of 0.
             sums[at + BYTES] += sums[at + BYTES] == 0 ? 0 : CHECKPOINT_BYTES;
         }
+    }
+
+    /** Puts all that lies above the previous mark under the new one. */
+    void onMark(long previousHeight, long height) {
         int end = length;
         while (length > 0 && sums[length - FIELDS + MARK] > previousHeight) {
             length -= FIELDS;
         }
         for (int at = length; at < end; at += FIELDS) {
-            add(height, sums[at + MEMBER], sums[at + BYTES]);
+            add(height, sums[at + PAYER], sums[at + BYTES]);
         }
     }
 
@@ -108,7 +163,7 @@ public final class RetainedBytes implements Encodable {
             length -= FIELDS;
         }
         for (int at = length; at < end; at += FIELDS) {
-            add(Math.max(nextHeight, sums[at + MARK]), sums[at + MEMBER], sums[at + BYTES]);
+            add(Math.max(nextHeight, sums[at + MARK]), sums[at + PAYER], sums[at + BYTES]);
         }
     }
 
@@ -124,22 +179,33 @@ public final class RetainedBytes implements Encodable {
 
     void addTo(long[] byMember, int sign) {
         for (int at = 0; at < length; at += FIELDS) {
-            byMember[(int) sums[at + MEMBER]] += sign * sums[at + BYTES];
+            byMember[(int) sums[at + PAYER]] += sign * sums[at + BYTES];
         }
     }
 
-    static RetainedBytes read(ByteReader in) {
+    void forEach(LongLongConsumer payerAndBytes) {
+        for (int at = 0; at < length; at += FIELDS) {
+            payerAndBytes.accept(sums[at + PAYER], sums[at + BYTES]);
+        }
+    }
+
+    boolean isEmpty() {
+        return length == 0;
+    }
+
+    static RetainedBytes read(ByteReader in, ToLongFunction<ByteReader> payer) {
         var retained = new RetainedBytes();
-        in.list(MAX_SUMS, sum -> new long[] {sum.i64(), sum.u8(), sum.u64()})
-                .forEach(sum -> retained.add(sum[MARK], sum[MEMBER], sum[BYTES]));
+        in.list(MAX_SUMS, sum -> new long[] {sum.i64(), payer.applyAsLong(sum), sum.u64()})
+                .forEach(sum -> retained.add(sum[MARK], sum[PAYER], sum[BYTES]));
         return retained;
     }
 
-    @Override
-    public void write(ByteWriter out) {
+    void write(ByteWriter out, LongConsumer payer) {
         out.u32(length / FIELDS);
         for (int at = 0; at < length; at += FIELDS) {
-            out.i64(sums[at + MARK]).u8((int) sums[at + MEMBER]).i64(sums[at + BYTES]);
+            out.i64(sums[at + MARK]);
+            payer.accept(sums[at + PAYER]);
+            out.i64(sums[at + BYTES]);
         }
     }
 }

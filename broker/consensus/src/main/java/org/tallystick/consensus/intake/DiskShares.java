@@ -1,6 +1,7 @@
 package org.tallystick.consensus.intake;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
@@ -35,6 +36,7 @@ public final class DiskShares {
 
     private final long[] limitBytes;
     private boolean hasRegisterAllowance;
+    private @Nullable Catalog catalog;
 
     private final Holdings holdings;
 
@@ -55,6 +57,7 @@ public final class DiskShares {
     }
 
     public void onGovernance(Catalog catalog) {
+        this.catalog = catalog;
         hasRegisterAllowance = catalog.level() >= FormatLevel.SECOND;
         for (int member = 0; member < limitBytes.length; member++) {
             limitBytes[member] =
@@ -65,6 +68,20 @@ public final class DiskShares {
     /** If so, a home refuses the slice, and nobody times a leader for it. */
     boolean isFullFor(SliceHeader slice) {
         return excessBytes(slice) >= 0;
+    }
+
+    /** Whether its app has reached the cap that its own member has set. That protects no other member, so only homes enforce it. */
+    boolean isOverItsAppsCap(SliceHeader slice) {
+        long held = holdings.appBytes(slice.publisher().rowKey().name());
+        return held > 0
+                && catalog != null
+                && held
+                        >= catalog.rules()
+                                .bytesOf(
+                                        catalog.roster().memberName(memberOf(slice)),
+                                        slice.publisher().app().name())
+                && slice.partition() != Catalog.GOVERNANCE_PARTITION
+                && !holdings.holdsRegisters(slice.partition());
     }
 
     boolean isAnyFull() {

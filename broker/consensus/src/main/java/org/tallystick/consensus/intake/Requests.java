@@ -118,7 +118,9 @@ public final class Requests {
             refuse(request, Refusal.UNAVAILABLE);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
-        } else if (isLocal(request) ? diskShares.isFullFor(header) : !diskShares.mayPropose(header)) {
+        } else if (isLocal(request)
+                ? diskShares.isFullFor(header) || diskShares.isOverItsAppsCap(header)
+                : !diskShares.mayPropose(header)) {
             refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);

@@ -3,8 +3,11 @@ package org.tallystick.consensus.rules;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.LongLongConsumer;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RetainedBytes;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 
@@ -19,6 +22,8 @@ public final class Holdings {
     private final long[] uncertifiedBytes;
     private final long[] retainedBytes;
     private final long[] registerBytes;
+    private final Long2LongCounterMap bytesByApp = new Long2LongCounterMap(0);
+    private final LongLongConsumer countForApp = bytesByApp::addAndGet;
     private final IntHashSet ofRegisters = new IntHashSet();
     private final ObjIntConsumer<Batch> onAbandoned;
 
@@ -42,6 +47,16 @@ public final class Holdings {
     /** The part of {@link #retainedBytes} that lies in the topics of registers. */
     public long registerBytes(int member) {
         return registerBytes[member];
+    }
+
+    /** About the part of {@link #retainedBytes} that is one app's, without its registers. The app is named as in a row's key. */
+    public long appBytes(long app) {
+        return bytesByApp.get(app);
+    }
+
+    /** For each app whose {@link #appBytes} are not 0. */
+    public void forEachApp(LongLongConsumer appAndBytes) {
+        bytesByApp.forEach(appAndBytes);
     }
 
     /** Call it before the partition is first charged. */
@@ -82,8 +97,11 @@ public final class Holdings {
 
     private void count(LogSummary partition, int sign) {
         partition.addRetainedTo(retainedBytes, sign);
-        if (holdsRegisters(partition.start().head().partition())) {
+        int id = partition.start().head().partition();
+        if (holdsRegisters(id)) {
             partition.addRetainedTo(registerBytes, sign);
+        } else if (id != Catalog.GOVERNANCE_PARTITION) {
+            partition.forEachAppsBytes((app, bytes) -> countForApp.accept(app, sign * bytes));
         }
     }
 
@@ -96,8 +114,9 @@ public final class Holdings {
             return;
         }
         long tableBytes = partition.tableBytesPerSlice(batch);
-        partition.add(batch);
         boolean isOfRegisters = holdsRegisters(batch.partition());
+        partition.add(
+                batch, isOfRegisters || batch.partition() == Catalog.GOVERNANCE_PARTITION ? (_, _) -> {} : countForApp);
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
             int member = slices.get(i).header().publisher().app().member();

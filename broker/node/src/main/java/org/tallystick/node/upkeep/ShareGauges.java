@@ -17,7 +17,7 @@ import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Worker;
 
-/** Shows how much each member has used of its shares, and warns if the budgets of publisher IDs would not fit the heap. */
+/** Shows how much each member has used of its shares, and which proposals await this one. It warns if the budgets of publisher IDs would not fit the heap. */
 public final class ShareGauges {
     private static final Logger LOG = LoggerFactory.getLogger(ShareGauges.class);
 
@@ -29,6 +29,7 @@ public final class ShareGauges {
     private final MeterRegistry meters;
     private volatile List<SharesInUse> shares = List.of();
     private volatile List<PublisherIdsInUse> ids = List.of();
+    private volatile long proposalsAwaitingVote;
     private boolean hasWarned;
 
     public ShareGauges(Seat seat, ReplicaInbox inbox, MeterRegistry meters) {
@@ -36,12 +37,23 @@ public final class ShareGauges {
         this.inbox = inbox;
         this.meters = meters;
         showBytes("disk", SharesInUse::disk);
-        showBytes("registers", SharesInUse::registers);
+        showOwn(
+                "registers.percent",
+                all -> 100 * all.registers().usedBytes() / all.registers().limitBytes());
         showBytes("governance-apps", SharesInUse::governanceByApps);
         showBytes("governance-authority", SharesInUse::governanceByAuthority);
+        showOwn("app-bytes.fullest-percent", SharesInUse::fullestAppPercent);
+        showOwn("publisher-ids.stock-percent", SharesInUse::rowStockPercent);
+        Gauge.builder("proposals.awaiting-vote", () -> proposalsAwaitingVote).register(meters);
         show("publisher-ids.used", () -> ids, PublisherIdsInUse::rows);
         show("publisher-ids.limit", () -> ids, PublisherIdsInUse::budget);
         show("publisher-ids.fullest-percent", () -> ids, PublisherIdsInUse::fullestPercent);
+    }
+
+    /** For what only this node's member can do something about. */
+    private void showOwn(String name, ToLongFunction<SharesInUse> value) {
+        Gauge.builder("shares." + name, () -> shares.isEmpty() ? 0 : value.applyAsLong(shares.get(seat.member())))
+                .register(meters);
     }
 
     private void showBytes(String name, Function<SharesInUse, SharesInUse.Share> share) {
@@ -66,6 +78,7 @@ public final class ShareGauges {
         inbox.poll(timer, Duration.ofSeconds(1), replica -> shares = replica.sharesInUse());
         inbox.poll(timer, Duration.ofSeconds(5), replica -> {
             ids = replica.publisherIdsInUse();
+            proposalsAwaitingVote = replica.proposalsAwaitingVote();
             warnIfTooLarge();
         });
     }

@@ -13,6 +13,7 @@ public final class AgreedLimits {
     private final Map<String, Map<Limit, Long>> limits = new HashMap<>();
 
     private final Map<String, Map<String, Long>> appRates = new HashMap<>();
+    private final Map<String, Map<String, Long>> appBytes = new HashMap<>();
     private final Map<String, AppSet> creators = new HashMap<>();
 
     private final Roster founding;
@@ -39,6 +40,19 @@ public final class AgreedLimits {
         return Collections.unmodifiableMap(appRates.getOrDefault(member, Map.of()));
     }
 
+    /** How much of what the app has published one group may hold, as far as its member's own word goes. */
+    public long bytesOf(String member, String app) {
+        Map<String, Long> caps = appBytes.get(member);
+        return caps == null
+                ? Retention.UNLIMITED
+                : caps.getOrDefault(app, caps.getOrDefault(SetAppBytes.EACH_APP, Retention.UNLIMITED));
+    }
+
+    /** The caps that a member has set for its apps. */
+    public Map<String, Long> appBytesOf(String member) {
+        return Collections.unmodifiableMap(appBytes.getOrDefault(member, Map.of()));
+    }
+
     /** The apps that may create topics for a member: all its own, until it says otherwise. */
     public AppSet creatorsOf(String member) {
         AppSet chosen = creators.get(member);
@@ -51,6 +65,10 @@ public final class AgreedLimits {
 
     void setRate(String member, String app, long bytesPerSecond) {
         appRates.computeIfAbsent(member, any -> new HashMap<>()).put(app, bytesPerSecond);
+    }
+
+    void setBytes(String member, String app, long bytes) {
+        appBytes.computeIfAbsent(member, any -> new HashMap<>()).put(app, bytes);
     }
 
     void setCreators(String member, AppSet apps) {

@@ -15,6 +15,7 @@ public sealed interface Change extends Encodable
                 SetLevel,
                 SetLimit,
                 SetAppRate,
+                SetAppBytes,
                 SetCreators,
                 RetirePublishers,
                 SetPublisherBudget,
@@ -44,6 +45,7 @@ public sealed interface Change extends Encodable
             case SetRetention.TYPE -> SetRetention.read(in);
             case SetLevel.TYPE -> SetLevel.read(in);
             case SetLimit.TYPE -> SetLimit.read(in);
+            case SetAppBytes.TYPE -> SetAppBytes.read(in);
             case SetAppRate.TYPE -> SetAppRate.read(in);
             case SetCreators.TYPE -> SetCreators.read(in);
             case Revoke.TYPE -> Revoke.read(in);

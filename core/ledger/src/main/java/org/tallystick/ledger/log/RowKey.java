@@ -52,6 +52,10 @@ public record RowKey(long name, long signer, long ending, long idHigh, long idLo
     }
 
     public int member() {
+        return memberIn(name);
+    }
+
+    public static int memberIn(long name) {
         return (int) (name >>> SEAT_SHIFT);
     }
 

@@ -137,6 +137,14 @@ class GovernanceCommandsTest {
     }
 
     @Test
+    void aMemberCapsItsOwnAppsBytesAtOnce() {
+        tally("propose app-bytes debug 2GiB" + as("shipping-line")).succeeded();
+        tally("propose app-bytes debug 5KiB" + as("shipping-line")).failedSaying("at least 1 MiB");
+
+        assertThat(tally("limit list").succeeded().out()).containsPattern("shipping-line/debug +app-bytes +2GiB");
+    }
+
+    @Test
     void aMemberSetsItsOwnAppsRateAtOnceAndCanWithdrawAProposal() {
         tally("propose app-rate tracker 2MiB/s" + as("shipping-line")).succeeded();
         String number = tally("propose limit retention 90d" + as("shipping-line"))

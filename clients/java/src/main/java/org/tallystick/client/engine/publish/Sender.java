@@ -516,7 +516,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         } else if (reason == Refusal.OVER_DISK_SHARE && route.uses(from)) {
             results.blame(
                     trusted.memberName(from.member)
-                            + " says that this app's member has filled its limit 'retained-bytes'. There is room again when its"
+                            + " says that this app's member has filled its limit 'retained-bytes', or the app its cap"
+                            + " 'app-bytes', or the registers their allowance. There is room again when"
                             + " older messages expire, or once a quorum raises the limit, shortens a retention or deletes a topic");
         }
         boolean tellsOfALoss = reason == Refusal.SEQUENCE_GAP && sequencer.mayFollowALoss(sent.slice, from.recovery());
