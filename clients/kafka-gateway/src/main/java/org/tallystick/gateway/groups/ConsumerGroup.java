@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,15 +78,13 @@ final class ConsumerGroup {
     }
 
     CompletableFuture<JoinGroupResponseData> join(
-            JoinGroupRequestData request, GroupCoordinator.Caller caller, long nowMillis) {
+            JoinGroupRequestData request, short version, GroupCoordinator.Caller caller, long nowMillis) {
         Errors objection = objectionTo(request);
         if (objection != Errors.NONE) {
             return CompletableFuture.completedFuture(new JoinGroupResponseData().setErrorCode(objection.code()));
         }
         GroupConsumer consumer = consumers.get(request.memberId());
         if (consumer == null) {
-            holderOf(request.groupInstanceId())
-                    .ifPresent(earlier -> remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis));
             String clientId = caller.clientId();
             awaited.remove(request.memberId(), request.groupInstanceId());
             consumer = new GroupConsumer(
@@ -94,6 +93,12 @@ final class ConsumerGroup {
                             : request.memberId(),
                     caller,
                     request);
+            GroupConsumer earlier = holderOf(request.groupInstanceId()).orElse(null);
+            if (earlier != null && state == State.STABLE && consumer.wantsTheSameAs(earlier, protocol)) {
+                return CompletableFuture.completedFuture(takePlaceOf(earlier, consumer, version, nowMillis));
+            } else if (earlier != null) {
+                remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis);
+            }
             consumers.put(consumer.id, consumer);
         }
         consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
@@ -105,6 +110,40 @@ final class ConsumerGroup {
         rebalance(nowMillis);
         onTime(nowMillis);
         return answer;
+    }
+
+    /** A static member that returns gets its partitions back, and nobody else notices. Its earlier self is fenced at its next request. */
+    private JoinGroupResponseData takePlaceOf(
+            GroupConsumer earlier, GroupConsumer consumer, short version, long nowMillis) {
+        var answer = new JoinGroupResponseData()
+                .setMemberId(consumer.id)
+                .setGenerationId(generation)
+                .setProtocolType(protocolType())
+                .setProtocolName(protocol)
+                .setLeader(leader().id);
+        boolean isLeader = earlier.equals(leader());
+        consumer.assignment = earlier.assignment;
+        consumer.heardAtMillis = nowMillis;
+        consumers.remove(earlier.id);
+        earlier.release();
+        var _ = isLeader ? consumers.putFirst(consumer.id, consumer) : consumers.put(consumer.id, consumer);
+        consumer.charge();
+        // An older client that heard that it leads would assign the partitions anew. So it is shown its earlier ID as
+        // the leader's.
+        return isLeader && JoinGroupRequest.supportsSkippingAssignment(version)
+                ? answer.setLeader(consumer.id)
+                        .setMembers(membersForTheLeader())
+                        .setSkipAssignment(true)
+                : answer;
+    }
+
+    private List<JoinGroupResponseMember> membersForTheLeader() {
+        return consumers.values().stream()
+                .map(consumer -> new JoinGroupResponseMember()
+                        .setMemberId(consumer.id)
+                        .setGroupInstanceId(consumer.terms.groupInstanceId())
+                        .setMetadata(consumer.subscription(protocol)))
+                .toList();
     }
 
     private Errors objectionTo(JoinGroupRequestData request) {
@@ -189,12 +228,7 @@ final class ConsumerGroup {
         stateSinceMillis = nowMillis;
         GroupConsumer leader = leader();
         protocol = commonProtocol(leader.terms, consumers.values()).orElseThrow();
-        List<JoinGroupResponseMember> all = consumers.values().stream()
-                .map(consumer -> new JoinGroupResponseMember()
-                        .setMemberId(consumer.id)
-                        .setGroupInstanceId(consumer.terms.groupInstanceId())
-                        .setMetadata(consumer.subscription(protocol)))
-                .toList();
+        List<JoinGroupResponseMember> all = membersForTheLeader();
         for (GroupConsumer consumer : consumers.values()) {
             consumer.assignment = new byte[0];
             consumer.answerJoin(

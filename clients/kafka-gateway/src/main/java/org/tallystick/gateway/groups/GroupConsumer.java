@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -8,6 +9,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 
 /** One member of a consumer group. ("Member" is taken: it is an organization that runs the exchange.) */
 final class GroupConsumer {
@@ -91,5 +94,22 @@ final class GroupConsumer {
     void turnAway(Errors error, long nowMillis) {
         answerJoin(new JoinGroupResponseData().setErrorCode(error.code()), nowMillis);
         answerSync(new SyncGroupResponseData().setErrorCode(error.code()), nowMillis);
+    }
+
+    /** Whether both subscribe to the same topics. The rest of a subscription, such as the partitions owned, changes with a restart. */
+    boolean wantsTheSameAs(GroupConsumer other, String protocol) {
+        try {
+            return terms.protocolType().equals("consumer")
+                    && speaks(protocol)
+                    && topics(protocol).equals(other.topics(protocol));
+        } catch (MalformedException e) {
+            return false;
+        }
+    }
+
+    private Set<String> topics(String protocol) {
+        var in = new ByteReader(subscription(protocol));
+        in.skip(Short.BYTES);
+        return Set.copyOf(in.list(in.remaining(), topic -> topic.string(Short.MAX_VALUE)));
     }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,10 @@ import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -201,7 +206,7 @@ public final class GroupCoordinator {
         }
         inherit();
         return switch (request.data()) {
-            case JoinGroupRequestData join -> group(join.groupId()).join(join, caller, now());
+            case JoinGroupRequestData join -> group(join.groupId()).join(join, request.version(), caller, now());
             // This answer gives the consumer its partitions.
             case SyncGroupRequestData sync ->
                 group(sync.groupId()).sync(sync, now()).thenComposeAsync(this::onceStored, thread);
@@ -215,6 +220,10 @@ public final class GroupCoordinator {
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
             case DescribeGroupsRequestData names ->
                 Futures.forEach(names.groups(), this::describe).thenApply(new DescribeGroupsResponseData()::setGroups);
+            case DeleteGroupsRequestData names ->
+                Futures.forEach(Set.copyOf(names.groupsNames()), this::delete)
+                        .thenApply(results -> new DeleteGroupsResponseData()
+                                .setResults(new DeletableGroupResultCollection(results.iterator())));
             case ListGroupsRequestData filter -> list(filter);
             default -> throw new IllegalArgumentException(request.apiKey() + " is not about groups");
         };
@@ -287,6 +296,19 @@ public final class GroupCoordinator {
                         .thenApply(saved -> saved.bookmarks().byPartition().isEmpty()
                                 ? described.setGroupState("Dead")
                                 : described);
+    }
+
+    private CompletableFuture<DeletableGroupResult> delete(String name) {
+        boolean hasMembers = awaited.containsKey(ConsumerTrace.hashOf(name))
+                || groups.getOrDefault(name, new ConsumerGroup()).state() != ConsumerGroup.State.EMPTY;
+        return Futures.attempt(() -> hasMembers
+                        ? CompletableFuture.completedFuture(Errors.NON_EMPTY_GROUP)
+                        : offsetStore
+                                .delete(validName(name))
+                                .thenApply(hadOffsets -> hadOffsets ? Errors.NONE : Errors.GROUP_ID_NOT_FOUND))
+                .exceptionally(Errors::forException)
+                .thenApply(
+                        outcome -> new DeletableGroupResult().setGroupId(name).setErrorCode(outcome.code()));
     }
 
     private CompletableFuture<ListGroupsResponseData> list(ListGroupsRequestData filter) {

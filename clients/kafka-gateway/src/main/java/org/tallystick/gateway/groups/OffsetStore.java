@@ -108,6 +108,16 @@ final class OffsetStore {
         return change(group, _ -> bookmarks);
     }
 
+    /** Clears all its offsets, and tells whether it had any. */
+    CompletableFuture<Boolean> delete(String group) {
+        var cleared = new HashMap<TopicPartition, Optional<Bookmark>>();
+        return change(group, before -> {
+                    before.byPartition().keySet().forEach(partition -> cleared.put(partition, Optional.empty()));
+                    return cleared;
+                })
+                .thenApply(_ -> !cleared.isEmpty());
+    }
+
     private CompletableFuture<Void> change(
             String group, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
         CompletableFuture<Void> stored = tableOf(group).commit(group, takeOverFromNativeReader(group), changes);

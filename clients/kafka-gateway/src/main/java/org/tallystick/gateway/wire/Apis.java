@@ -25,6 +25,7 @@ public final class Apis {
             Map.entry(ApiKeys.SYNC_GROUP, 5),
             Map.entry(ApiKeys.DESCRIBE_GROUPS, 5),
             Map.entry(ApiKeys.LIST_GROUPS, 5),
+            Map.entry(ApiKeys.DELETE_GROUPS, 2),
             Map.entry(ApiKeys.SASL_HANDSHAKE, 1),
             Map.entry(ApiKeys.SASL_AUTHENTICATE, 2),
             Map.entry(ApiKeys.API_VERSIONS, 4),
