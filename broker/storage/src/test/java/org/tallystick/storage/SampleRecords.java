@@ -73,9 +73,13 @@ final class SampleRecords {
         return partition >= 1 && partition <= RETENTIONS.size() ? RETENTIONS.get(partition - 1) : Retention.FOREVER;
     }
 
+    /** A negative number gives an app of its own. All others are IDs of one app. */
     static PublisherId publisher(int number) {
         return PUBLISHERS.computeIfAbsent(
-                number, _ -> new PublisherId(new AppId(0, "app", APP_KEYS), number, number / FIRST_EXPIRING * 1000L));
+                number,
+                _ -> number < 0
+                        ? new PublisherId(new AppId(-number % 4, "app" + number, keys(new Random(number))), 0)
+                        : new PublisherId(new AppId(0, "app", APP_KEYS), number, number / FIRST_EXPIRING * 1000L));
     }
 
     static AppNumbers.App appOf(PublisherId publisher) {

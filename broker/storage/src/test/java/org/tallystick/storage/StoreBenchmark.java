@@ -30,7 +30,7 @@ import org.tallystick.storage.device.Disk;
 
 /**
  * Not a test; {@code tools/store-bench} runs it. {@code write FOLDER BATCHES_PER_MS SECONDS [RETENTION_SECONDS]} appends
- * one-message batches of 1 KiB over 6,000 partitions every 3 ms, and dies without closing. {@code read FOLDER
+ * one-message batches of 1 KiB from 15,200 apps over 6,000 partitions every 3 ms, and dies without closing. {@code read FOLDER
  * THREADS SECONDS} times the restart, and then reads whole partitions.
  */
 public final class StoreBenchmark {
@@ -169,10 +169,8 @@ public final class StoreBenchmark {
                 }
                 for (int i = (leader + turn) % LEADERS; i < batchesPerAppend; i += LEADERS) {
                     int index = random.nextInt(PARTITIONS / LEADERS) * LEADERS + leader;
-                    bundle.add(batchSource.batch(
-                            1 + index,
-                            index / PARTITIONS_PER_TOPIC * PUBLISHERS_PER_TOPIC + random.nextInt(PUBLISHERS_PER_TOPIC),
-                            payload));
+                    int app = index / PARTITIONS_PER_TOPIC * PUBLISHERS_PER_TOPIC + random.nextInt(PUBLISHERS_PER_TOPIC);
+                    bundle.add(batchSource.batch(1 + index, -1 - app, payload));
                 }
                 try {
                     bundles.put(batchSource.certified(bundle));
