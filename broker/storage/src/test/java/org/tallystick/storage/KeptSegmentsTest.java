@@ -146,7 +146,7 @@ class KeptSegmentsTest {
 
         int batches = publishFor(600, store, batchSource);
 
-        assertThat(testStore.disk.bytesWritten).isLessThan(batches * SMALL_BYTES * 13L / 10);
+        assertThat(testStore.disk.bytesWritten).isLessThan(13L * batches * SMALL_BYTES / 10);
         assertThat(testStore.disk.createdSegments)
                 .as("segments that were not reused, of about 100")
                 .isLessThan(30);

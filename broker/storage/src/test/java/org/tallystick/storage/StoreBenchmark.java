@@ -169,7 +169,8 @@ public final class StoreBenchmark {
                 }
                 for (int i = (leader + turn) % LEADERS; i < batchesPerAppend; i += LEADERS) {
                     int index = random.nextInt(PARTITIONS / LEADERS) * LEADERS + leader;
-                    int app = index / PARTITIONS_PER_TOPIC * PUBLISHERS_PER_TOPIC + random.nextInt(PUBLISHERS_PER_TOPIC);
+                    int app =
+                            index / PARTITIONS_PER_TOPIC * PUBLISHERS_PER_TOPIC + random.nextInt(PUBLISHERS_PER_TOPIC);
                     bundle.add(batchSource.batch(1 + index, -1 - app, payload));
                 }
                 try {

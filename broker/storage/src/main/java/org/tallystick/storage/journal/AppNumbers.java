@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -51,50 +52,77 @@ public final class AppNumbers {
         }
     }
 
-    private final Map<Long, Integer> numbers = new ConcurrentHashMap<>();
+    /**
+     * @param hashCodeOfApp what a batch's checksum covers in place of the app
+     * @param credential as a slice holds it
+     */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Numbered(int number, App app, int hashCodeOfApp, byte[] credential) {}
+
+    private final Map<Long, Numbered> byHash = new ConcurrentHashMap<>();
     private final int[] countsByMember = new int[1 << Byte.SIZE];
-    private volatile App[] byNumber = new App[16];
+    private volatile Numbered[] byNumber = new Numbered[16];
     private volatile int count;
 
-    /** By hash, the number last found. The map costs several cache misses, twice for each slice. A guess is checked, so races do no harm. */
-    private final int[] guesses = new int[1 << 16];
+    /**
+     * Those last found, each in one of two places. The map costs about ten cache misses, twice for each slice. An entry is
+     * immutable and is checked, so races do no harm.
+     */
+    private final @Nullable Numbered[] recent = new Numbered[1 << 16];
 
     public void assign(App app) {
         int member = app.publisher().rowKey().member();
-        if (countsByMember[member] < MAX_PER_MEMBER && !numbers.containsKey(app.hash())) {
-            int number = count;
-            if (number == byNumber.length) {
-                byNumber = Arrays.copyOf(byNumber, 2 * number);
+        if (countsByMember[member] < MAX_PER_MEMBER && !byHash.containsKey(app.hash())) {
+            var credential = new ByteWriter();
+            app.publisher().writeApp(credential);
+            credential.put(app.issuerSignature());
+            var numbered = new Numbered(count, app, Long.hashCode(app.hash()), credential.toArray());
+            if (numbered.number == byNumber.length) {
+                byNumber = Arrays.copyOf(byNumber, 2 * numbered.number);
             }
-            byNumber[number] = app;
-            count = number + 1;
+            byNumber[numbered.number] = numbered;
+            count = numbered.number + 1;
             countsByMember[member]++;
-            numbers.put(app.hash(), number);
+            byHash.put(app.hash(), numbered);
+        }
+    }
+
+    public void assignIfNew(Slice slice) {
+        if (find(slice) == null) {
+            assign(App.of(slice));
         }
     }
 
     public int find(App app) {
-        long hash = app.hash();
-        int slot = (int) hash & (guesses.length - 1);
-        int guess = guesses[slot];
-        if (guess < count && app.isSameAs(byNumber[guess])) {
-            return guess;
-        }
-        Integer number = numbers.get(hash);
-        if (number == null || !app.isSameAs(byNumber[number])) {
-            return UNKNOWN;
-        }
-        guesses[slot] = number;
-        return number;
+        Numbered known = byHash.get(app.hash());
+        return known != null && app.isSameAs(known.app) ? known.number : UNKNOWN;
     }
 
-    public App named(long number) {
+    @Nullable
+    Numbered find(Slice slice) {
+        int slot = slice.credentialHashCode() & (recent.length - 1);
+        for (int other = 0; other < 2; other++) {
+            Numbered guess = recent[slot ^ other];
+            if (guess != null && slice.hasCredential(guess.credential)) {
+                return guess;
+            }
+        }
+        int number = find(App.of(slice));
+        if (number == UNKNOWN) {
+            return null;
+        }
+        Numbered found = named(number);
+        recent[recent[slot] == null || recent[slot ^ 1] != null ? slot : slot ^ 1] = found;
+        return found;
+    }
+
+    Numbered named(long number) {
         MalformedException.require(number >= 0 && number < count, "no app has that number");
         return byNumber[(int) number];
     }
 
     public List<App> all() {
         int known = count;
-        return List.of(Arrays.copyOf(byNumber, known));
+        return Arrays.stream(byNumber, 0, known).map(Numbered::app).toList();
     }
 }

@@ -40,13 +40,12 @@ public final class PackedBatch {
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
-            var app = AppNumbers.App.of(slices.get(i));
-            int number = apps.find(app);
-            VarLongs.write(out, number + 1L);
-            if (number == AppNumbers.UNKNOWN) {
+            AppNumbers.Numbered numbered = apps.find(slices.get(i));
+            VarLongs.write(out, numbered == null ? 0 : numbered.number() + 1L);
+            if (numbered == null) {
                 out.put(header.publisher());
             } else {
-                meant = mix(meant, app);
+                meant = mix(meant, numbered);
                 VarLongs.write(out, header.publisher().instance());
                 VarLongs.write(out, header.publisher().expiresAtMillis());
             }
@@ -54,7 +53,7 @@ public final class PackedBatch {
             // It is nearly always the same session, which then takes one byte.
             VarLongs.write(out, header.session() ^ header.previousSession());
             VarLongs.write(out, header.firstSequence());
-            slices.get(i).writeAuthorshipAndRecords(out, number == AppNumbers.UNKNOWN);
+            slices.get(i).writeAuthorshipAndRecords(out, numbered == null);
         }
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint != null) {
@@ -103,12 +102,12 @@ public final class PackedBatch {
         int meant = 0;
         for (int i = 0; i < header.sliceCount(); i++) {
             long number = VarLongs.read(in) - 1;
-            AppNumbers.App app = number == AppNumbers.UNKNOWN ? null : apps.named(number);
-            if (app == null) {
+            AppNumbers.Numbered numbered = number == AppNumbers.UNKNOWN ? null : apps.named(number);
+            if (numbered == null) {
                 out.put(PublisherId.read(in));
             } else {
-                meant = mix(meant, app);
-                app.publisher().writeApp(out);
+                meant = mix(meant, numbered);
+                numbered.app().publisher().writeApp(out);
                 out.i64(VarLongs.read(in)).i64(VarLongs.read(in));
             }
             long session = VarLongs.read(in);
@@ -119,7 +118,7 @@ public final class PackedBatch {
             int authorship = in.position();
             Authorship.skipToIssuerSignature(in);
             out.raw(bytes, base + authorship, in.position() - authorship);
-            out.put(app == null ? Signature.read(in) : app.issuerSignature());
+            out.put(numbered == null ? Signature.read(in) : numbered.app().issuerSignature());
             int records = in.position();
             in.skip(in.u32());
             out.raw(bytes, base + records, in.position() - records);
@@ -156,7 +155,7 @@ public final class PackedBatch {
      * The checksum covers whom the numbers meant. A node that has lost part of its journal numbers apps anew, and
      * what it kept from before must then read as damaged.
      */
-    private static int mix(int meant, AppNumbers.App app) {
-        return 31 * meant + Long.hashCode(app.hash());
+    private static int mix(int meant, AppNumbers.Numbered numbered) {
+        return 31 * meant + numbered.hashCodeOfApp();
     }
 }

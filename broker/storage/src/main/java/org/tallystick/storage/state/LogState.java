@@ -137,10 +137,7 @@ final class LogState {
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
             sequences.set(sequences.add(header), LAST_HEIGHT, height);
-            var app = AppNumbers.App.of(slices.get(i));
-            if (apps.find(app) == AppNumbers.UNKNOWN) {
-                apps.assign(app);
-            }
+            apps.assignIfNew(slices.get(i));
         }
         if (batch.checkpoint() != null) {
             sequences.add(batch);

@@ -1,5 +1,7 @@
 package org.tallystick.ledger.log;
 
+import java.util.Arrays;
+import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -73,6 +75,21 @@ public final class Slice implements Encodable {
     /** That of its {@link #authorship}, without decoding the rest. */
     public Signature issuerSignature() {
         return Signature.read(new ByteReader(lead, lead.length - Signature.BYTES, Signature.BYTES));
+    }
+
+    /** Whether these are the bytes of its publisher's app, and then of its {@link #issuerSignature}. */
+    public boolean hasCredential(byte[] credential) {
+        int appBytes = credential.length - Signature.BYTES;
+        // An app's bytes state their own length, so equal prefixes are equal apps.
+        return appBytes < lead.length
+                && Arrays.equals(lead, 0, appBytes, credential, 0, appBytes)
+                && Arrays.equals(
+                        lead, lead.length - Signature.BYTES, lead.length, credential, appBytes, credential.length);
+    }
+
+    /** Equal for slices under one credential. Anybody can make others collide, so it is only good for a cache. */
+    public int credentialHashCode() {
+        return Long.hashCode(header.publisher().signer()) ^ BigEndian.getInt(lead, lead.length - Signature.BYTES);
     }
 
     private int authorshipAt() {
