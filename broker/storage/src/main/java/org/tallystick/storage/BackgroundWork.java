@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.archive.Archive;
-import org.tallystick.storage.archive.KeepPolicy;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.JournalWriter;
@@ -38,7 +37,7 @@ final class BackgroundWork {
      */
     private static final int ARCHIVE_HELPERS = 2;
 
-    /** Expired files are kept for reuse only if the next archive pass is to be expected this soon. */
+    /** Expired files are kept for reuse if the next archive pass is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
     private static final int JOURNAL_PER_COST = 20;
@@ -112,23 +111,14 @@ final class BackgroundWork {
         hasRoom = isRoomLeft;
         long bytes = journalBytes.get();
         long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, millis);
-        wantSparesFor(isRoomLeft ? perSecond : 0);
+        boolean isPassNear = perSecond >= options.archivePassBytes() / SPARES_WAIT_SECONDS;
+        // A journal whose segments are kept as history has no others to write over, and a sync that grows a file is
+        // slow.
+        spareFiles.want(isRoomLeft && (isPassNear || archive.isDiskBusy()));
         archive.onTime(millis, perSecond, isRoomLeft);
         // A full store may get no more appends.
         scheduleWhatIsDue();
         reclaiming.schedule();
-    }
-
-    private void wantSparesFor(long journalBytesPerSecond) {
-        if (journalBytesPerSecond * SPARES_WAIT_SECONDS >= options.archivePassBytes()) {
-            spareFiles.want(SpareFiles.Kind.values());
-        } else if (journalBytesPerSecond * KeepPolicy.BRIEF_RETENTION_SECONDS >= options.archivePassBytes()) {
-            // A journal whose segments are kept as history has no others to write over, and a sync that grows a file is
-            // slow.
-            spareFiles.want(SpareFiles.Kind.SEGMENT);
-        } else {
-            spareFiles.want();
-        }
     }
 
     void scheduleWhatIsDue() {

@@ -24,6 +24,10 @@ class KeptSegmentsTest {
     private static final int SMALL_BYTES = 8 * Limits.KIB;
     private static final StoreOptions OPTIONS = new StoreOptions(512, 256 * Limits.KIB, 0, Limits.MIB);
 
+    /** {@link #publishFor} takes a fifth of it. */
+    private static final StoreOptions ON_A_BUSY_DISK =
+            OPTIONS.with(new KeepPolicy(64 * Limits.KIB, 220 * Limits.KIB, 70, 50));
+
     private final TestStore testStore = new TestStore(1);
 
     KeptSegmentsTest() {
@@ -141,6 +145,7 @@ class KeptSegmentsTest {
 
     @Test
     void smallBatchesThatExpireWithinMinutesAreWrittenOnceOverExpiredSegments() {
+        testStore.options = ON_A_BUSY_DISK;
         var batchSource = new BatchSource(_ -> new Retention(60_000, Retention.UNLIMITED));
         Store store = testStore.run(List.of(batchSource.createTopics(1, 8)));
 
@@ -157,8 +162,10 @@ class KeptSegmentsTest {
 
     @Test
     void briefBatchesThatOutliveTheirRetentionAreSortedAfterAll() {
+        testStore.options = ON_A_BUSY_DISK;
         var batchSource = new BatchSource(_ -> new Retention(60_000, Retention.UNLIMITED));
         Store store = testStore.run(List.of(batchSource.createTopics(1, 8)));
+        publishFor(5, store, batchSource);
         // This partition gets no checkpoint, so it is never trimmed.
         for (int i = 0; i < 300; i++) {
             store.appendAndSync(batchSource.certified(List.of(batchSource.batch(8, 0, new byte[SMALL_BYTES]))));
@@ -167,7 +174,7 @@ class KeptSegmentsTest {
         publishFor(30, store, batchSource);
         assertThat(store.locate(8, 50).orElseThrow().file()).matches("history-[0-9]+\\.[0-9]");
 
-        publishFor(90, store, batchSource);
+        publishFor(150, store, batchSource);
 
         assertThat(store.locate(8, 50).orElseThrow().file()).matches("history-[0-9]+");
         assertThat(TestStore.scrubAll(store)).isEmpty();

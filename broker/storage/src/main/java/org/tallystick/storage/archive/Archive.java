@@ -151,8 +151,9 @@ public final class Archive {
         // A span of six files or more counts as a tight disk: four are usual, so archive passes are not keeping up.
         boolean isTight = budget.isTight() || span.bytes() >= 6L * fileBytes;
         // A span of under two files is always copied, because keeping it would pin whole segments for little data.
-        List<IncomingBlock> staying =
-                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(incoming, span, keepPolicy, isTight);
+        List<IncomingBlock> staying = span.bytes() < 2L * fileBytes
+                ? List.of()
+                : KeptSegments.choose(incoming, span, keepPolicy, isTight, budget.isBusy());
         var toCopy = new ArrayList<>(incoming);
         if (!staying.isEmpty() && KeptSegments.keep(disk, spareFiles, nextFile, span)) {
             adopt(ArchiveWrite.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));
@@ -264,6 +265,10 @@ public final class Archive {
     /** It rises quickly and falls slowly. */
     public long journalBytesPerSecond() {
         return budget.journalBytesPerSecond();
+    }
+
+    public boolean isDiskBusy() {
+        return budget.isBusy();
     }
 
     public boolean isDiskTight() {

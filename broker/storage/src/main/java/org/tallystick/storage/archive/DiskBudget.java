@@ -45,6 +45,11 @@ final class DiskBudget {
         return isTight;
     }
 
+    /** True if writing twice would take over a quarter of the disk's time, so that syncs would often wait behind it. */
+    boolean isBusy() {
+        return 2 * journalBytesPerSecond > bytesPerSecond / 4;
+    }
+
     /** Whether there is time for this much extra work. If so, it is counted. */
     synchronized boolean spend(long bytes) {
         boolean isEnough = saved.tokens(spareBytes) >= Math.min(bytes, maxSavedBytes);

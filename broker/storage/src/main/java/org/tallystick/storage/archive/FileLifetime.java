@@ -40,9 +40,9 @@ record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) imple
         return endMillis - dyingFromMillis <= KeepPolicy.BRIEF_RETENTION_SECONDS * 1000L / DYING_PARTS;
     }
 
-    /** A brief file is sorted after all if it outlives its end. */
+    /** A brief file is sorted after all once it has outlived its end by more than a late trim explains. */
     boolean isWorthSortingAt(long millis) {
-        return isBrief() ? millis >= goneMillis : !isDyingAt(millis);
+        return isBrief() ? millis >= goneMillis + (endMillis - dyingFromMillis) : !isDyingAt(millis);
     }
 
     FileLifetime orLater(FileLifetime other) {

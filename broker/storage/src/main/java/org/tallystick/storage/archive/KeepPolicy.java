@@ -13,7 +13,7 @@ import org.tallystick.ledger.log.Limits;
  */
 public record KeepPolicy(int batchBytes, long diskBytesPerSecond, int percent, int tightPercent) {
     public static final int DEFAULT_DISK_MIB_PER_SECOND = 600;
-    /** Batches that are kept no longer are never sorted. Sorting speeds up reads from a cold disk, and they will be gone by then. */
+    /** A busy disk does not sort batches with a retention up to this. Sorting speeds up reads from a cold disk, and they will be gone by then. */
     public static final int BRIEF_RETENTION_SECONDS = 300;
 
     public static final KeepPolicy DEFAULT = onDisk(DEFAULT_DISK_MIB_PER_SECOND);

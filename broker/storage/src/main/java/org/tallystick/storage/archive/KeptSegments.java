@@ -43,13 +43,17 @@ final class KeptSegments {
 
     /** The incoming blocks that are to stay where they are in the journal, if any. */
     static List<IncomingBlock> choose(
-            List<IncomingBlock> incoming, JournalSpan span, KeepPolicy keepPolicy, boolean isDiskTight) {
+            List<IncomingBlock> incoming,
+            JournalSpan span,
+            KeepPolicy keepPolicy,
+            boolean isDiskTight,
+            boolean isDiskBusy) {
         int percent = isDiskTight ? keepPolicy.tightPercent() : keepPolicy.percent();
         long leastBytes = isDiskTight ? 0 : keepPolicy.batchBytes();
         var byClass = new TreeMap<Integer, List<IncomingBlock>>();
         for (IncomingBlock block : incoming) {
-            if ((block.batchBytes() >= leastBytes * block.batchCount()
-                            || block.lifetime().isBrief())
+            boolean isLarge = block.batchBytes() >= leastBytes * block.batchCount();
+            if ((isLarge || (isDiskBusy && block.lifetime().isBrief()))
                     && block.source() instanceof IncomingBlock.JournalSource source
                     && source.isAllInJournal()) {
                 byClass.computeIfAbsent(block.retentionClass(), _ -> new ArrayList<>())

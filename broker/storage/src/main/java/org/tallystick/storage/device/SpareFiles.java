@@ -3,7 +3,6 @@ package org.tallystick.storage.device;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,22 +24,22 @@ public final class SpareFiles {
     private final long maxBytes;
     private final List<Spare> spares = new ArrayList<>();
     private final AtomicLong nextNumber = new AtomicLong();
-    private volatile Set<Kind> wanted = Set.of();
+    private volatile boolean areWanted;
 
     public SpareFiles(Disk disk, long maxBytes) {
         this.disk = disk;
         this.maxBytes = maxBytes;
     }
 
-    /** The kinds that will be written soon enough to keep any. At first there are none. */
-    public void want(Kind... kinds) {
-        wanted = Set.of(kinds);
+    /** Whether files will be written soon enough to keep any. At first they will not. */
+    public void want(boolean wanted) {
+        areWanted = wanted;
     }
 
     /** Takes a file's name away for good. */
     public void retire(String file, Kind kind) throws IOException {
         long bytes = disk.size(file);
-        if (!wanted.contains(kind) || !hasRoomFor(bytes) || disk.hasOtherName(file)) {
+        if (!areWanted || !hasRoomFor(bytes) || disk.hasOtherName(file)) {
             disk.delete(file);
             disk.syncFolder();
             return;
@@ -68,7 +67,7 @@ public final class SpareFiles {
 
     public void deleteUnwanted() throws IOException {
         for (Kind kind : Kind.values()) {
-            for (String spare; !wanted.contains(kind) && (spare = take(kind)) != null; ) {
+            for (String spare; !areWanted && (spare = take(kind)) != null; ) {
                 disk.delete(spare);
             }
         }
