@@ -14,9 +14,12 @@ import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 
 /** What an app may do, as the sets of bits that Kafka's clients can ask for. Some fail on an answer that leaves them out. */
-final class AuthorizedOperations {
+public final class AuthorizedOperations {
     static final int ON_THE_CLUSTER =
             bitOf(AclOperation.CREATE) | bitOf(AclOperation.DESCRIBE) | bitOf(AclOperation.IDEMPOTENT_WRITE);
+
+    public static final int ON_ITS_GROUPS =
+            bitOf(AclOperation.READ) | bitOf(AclOperation.DESCRIBE) | bitOf(AclOperation.DELETE);
 
     private AuthorizedOperations() {}
 

@@ -47,6 +47,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.admin.AuthorizedOperations;
 import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
@@ -219,7 +220,13 @@ public final class GroupCoordinator {
             case OffsetCommitRequestData commit -> commit(commit, caller, offsets);
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
             case DescribeGroupsRequestData names ->
-                Futures.forEach(names.groups(), this::describe).thenApply(new DescribeGroupsResponseData()::setGroups);
+                Futures.forEach(
+                                names.groups(),
+                                name -> describe(name)
+                                        .thenApply(group -> names.includeAuthorizedOperations()
+                                                ? group.setAuthorizedOperations(AuthorizedOperations.ON_ITS_GROUPS)
+                                                : group))
+                        .thenApply(new DescribeGroupsResponseData()::setGroups);
             case DeleteGroupsRequestData names ->
                 Futures.forEach(Set.copyOf(names.groupsNames()), this::delete)
                         .thenApply(results -> new DeleteGroupsResponseData()

@@ -235,10 +235,20 @@ class GatewayAfterALossTest {
             client.introduceAs("apache-kafka-java");
             String outcome;
             do {
-                outcome = client.produce(topic, records);
+                outcome = producer == NOT_IDEMPOTENT
+                        ? sendOnANewConnection(topic, records)
+                        : client.produce(topic, records);
             } while (List.of("REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS").contains(outcome)
                     && System.nanoTime() - deadline < 0);
             return outcome;
+        }
+    }
+
+    /** The gateway ends a connection on which it has refused a batch without numbers, so that no later one overtakes that. */
+    private String sendOnANewConnection(String topic, MemoryRecords records) throws IOException {
+        try (var client = new RawKafkaClient(port)) {
+            client.introduceAs("apache-kafka-java");
+            return client.produce(topic, records);
         }
     }
 
