@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -149,6 +150,9 @@ public final class Replica {
     private final @Nullable OwedDecisions owedDecisions;
 
     private final LostGovernance lostGovernance;
+
+    /** The members that have answered from a group above. */
+    private final BitSet ancestorsHeard = new BitSet();
 
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
@@ -332,6 +336,7 @@ public final class Replica {
             case EvidenceNotice _ -> evidence.keep(inspected.proven());
             case LeaderVote shown ->
                 partitions.ifHosted(shown.vote().leaf().partition(), in -> evidence.onLeaderVote(sender, in, shown));
+            case HistoryReply reply when !honours(reply, inspected) -> {}
             case HistoryReply reply
             when reply.purpose() == HistoryQuery.Purpose.COMPARISON -> evidence.onAnswer(sender, reply);
             case HistoryReply reply -> {
@@ -362,6 +367,10 @@ public final class Replica {
                 > inspected.roster().epoch();
         if (governanceFetcher != null && !isUnderRetiredKey && inspected.message() instanceof HistoryReply reply) {
             governanceFetcher.onHeardFromAncestor(ancestor, inspected.sender());
+            ancestorsHeard.set(inspected.sender());
+            if (!honours(reply, inspected)) {
+                return;
+            }
             boolean wasShown = lostGovernance.isShown();
             lostGovernance.onParentsReply(inspected.sender(), reply);
             if (lostGovernance.shownRecovery() > core.recovery().governanceLostIn()) {
@@ -379,6 +388,13 @@ public final class Replica {
         }
     }
 
+    private boolean honours(HistoryReply reply, InspectedMessage inspected) {
+        return core.honours(
+                reply,
+                inspected.roster(),
+                ancestorsHeard.cardinality() >= env.seat().quorum());
+    }
+
     /** A following group goes by the word of nodes in other groups, whose keys change while its own stay the same. */
     private void forgetChangedSeats() {
         for (; governanceFetcher != null && seatChangesHeeded < epoch(); seatChangesHeeded++) {
@@ -391,6 +407,7 @@ public final class Replica {
                     .member();
             governanceFetcher.forget(member);
             lostGovernance.forget(member);
+            ancestorsHeard.clear(member);
         }
     }
 

@@ -53,6 +53,7 @@ class CoreWallTest {
             "health/Peers",
             "catchup/GovernanceBranch",
             "catchup/GovernanceFetcher",
+            "catchup/GovernanceOffers",
             "catchup/LostGovernance",
             "catchup/ParentCheck");
 

@@ -134,6 +134,14 @@ class MissedDecisionsTest {
 
         assertThat(node(0).height(0)).isLessThan(node(6).height(0));
         assertThat(IntStream.range(0, MEMBERS)).allMatch(member -> node(member).timesLogged(message(1)) == 0);
+
+        // A group that could log nothing at all would pass that too.
+        exchange.network = (_, _, _) -> true;
+        exchange.runFor(5 * SECOND);
+        Submission other = exchange.slice(GROUP, PARTITION, exchange.app(0, "other"), 0, 0, new byte[1]);
+        List.of(message(1), other).forEach(node(0)::submit);
+        exchange.runUntil(() -> node(0).timesLogged(other) == 1);
+        assertThat(node(0).timesLogged(message(1))).isZero();
     }
 
     private void decide(Change change) {

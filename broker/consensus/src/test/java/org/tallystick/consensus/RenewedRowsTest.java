@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.rules.Sequences;
+import org.tallystick.ledger.crypto.AgreementKey;
+import org.tallystick.ledger.crypto.PublicKeys;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.log.Batch;
@@ -20,6 +23,7 @@ import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.AppId;
 
 /** A renewal takes over its predecessor's row, and no slice of the predecessor is ever logged after that (P4). */
 class RenewedRowsTest {
@@ -89,6 +93,23 @@ class RenewedRowsTest {
         assertThat(sequences.areNext(batch(slice(id(all, nowMillis + FIRST), 0))))
                 .as("a newcomer")
                 .isFalse();
+    }
+
+    /** Finding these two instances took three minutes on two cores. */
+    @Test
+    void anIdWhoseHashBeginsLikeThatOfARenewalInItsBatchStillNeedsRoom() {
+        var keys = new PublicKeys(
+                new VerifyingKey(new byte[VerifyingKey.BYTES]), new AgreementKey(new byte[AgreementKey.BYTES]));
+        var app = new AppId(0, "twins", keys);
+        var renewal = new PublisherId(app, 5472110241709941498L, SECOND);
+        var twin = new PublisherId(app, 5222937502894819757L, SECOND);
+        assertThat(twin.rowKey().idHigh()).isEqualTo(renewal.rowKey().idHigh());
+        log(batch(IntStream.range(0, PublisherRules.budgetOfOneApp(PublisherRules.MOST_USUAL_BUDGET))
+                .mapToObj(n -> slice(new PublisherId(app, renewal.instance() + n, FIRST), 0))
+                .toArray(Slice[]::new)));
+
+        assertThat(sequences.areNext(batch(slice(renewal, 0)))).isTrue();
+        assertThat(sequences.areNext(batch(slice(renewal, 0), slice(twin, 0)))).isFalse();
     }
 
     /** Each is next in line until a later one is logged. */

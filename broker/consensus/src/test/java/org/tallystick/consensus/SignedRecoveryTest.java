@@ -83,6 +83,24 @@ class SignedRecoveryTest {
         assertThat(exchange.node(group, REBUILT).replica.enactedRecovery()).isOne();
     }
 
+    /** The one member that has the signatures is heard first. */
+    @Test
+    void ifSomeOfTheKeysAreRetiredANodeFirstMakesSureOfItsRoster() {
+        JournalRecord enacted = exchange.enacted(1, 1, EMPTY);
+        List.of(2, 3).forEach(exchange::rotateAuthority);
+        IntStream.range(0, MEMBERS).forEach(member -> exchange.node(1, member).isUp = false);
+        exchange.start(1, 0, List.of(enacted));
+        exchange.start(1, REBUILT, List.of());
+        exchange.runFor(SECOND);
+        assertThat(exchange.node(1, REBUILT).replica.enactedRecovery()).isZero();
+
+        exchange.node(1, 0).isUp = false;
+        List.of(1, 2, 3).forEach(member -> exchange.start(1, member, List.of()));
+        exchange.runFor(SECOND);
+
+        assertThat(exchange.node(1, REBUILT).replica.recoverySigners()).isEqualTo(3);
+    }
+
     @Test
     void sixThatLackThemAreNotUntilOneEnactsAgain() {
         startAsAfterAnUpgrade();

@@ -63,8 +63,11 @@ public final class RollbackMark {
                     .creationTime()
                     .toInstant()
                     .getEpochSecond();
-            boolean isOld =
-                    mark != null ? valueOf(own) < mark.value : own != null && own.bornAtSeconds != bornAtSeconds;
+            boolean isBehindMark = valueOf(own) < valueOf(mark);
+            // A crash leaves the mark one step behind. One that is further behind has not followed this folder, and
+            // shows nothing.
+            boolean hasItsMark = mark != null && mark.value >= valueOf(own) - 1;
+            boolean isOld = isBehindMark || (!hasItsMark && own != null && own.bornAtSeconds != bornAtSeconds);
             RecoveredState state = isOld ? stored.afterRollback() : stored;
             if (isOld) {
                 store.awaitRoom();
@@ -72,9 +75,10 @@ public final class RollbackMark {
                 store.afterSync();
                 warnings.accept(
                         "This node's disk is empty or older than its last vote, "
-                                + (mark != null
+                                + (isBehindMark
                                         ? "as " + outside + " shows"
-                                        : "or may be, since " + folder + " is a copy and " + outside + " is missing")
+                                        : "or may be, since " + folder + " is a copy and " + outside
+                                                + " is missing or outdated")
                                 + ". It votes again once a quorum of the others has let it rejoin. If too few of them remember their"
                                 + " votes, publishing stays halted until the members run `tally recover`. See docs/guides/recovery.md.");
             }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.recovery.NodeRecovery;
 import org.tallystick.storage.DataFolder;
@@ -69,6 +71,22 @@ class RollbackMarkTest {
         Files.delete(mark());
 
         assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    /** The node ran here long ago, or the machine was rebuilt from an image that is older than the backup. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soHasOneBesideAnOutdatedMarkButNotOneThatWasMovedWithItsMark(boolean isOutdated) throws Exception {
+        startsWithAmnesia();
+        byte[] outdated = Files.readAllBytes(mark());
+        startsWithAmnesia();
+        byte[] asAPowerCutLeavesIt = Files.readAllBytes(mark());
+        startsWithAmnesia();
+        Thread.sleep(1_100);
+        putInPlace(copyOf(config.dataFolder()), config.dataFolder());
+        Files.write(mark(), isOutdated ? outdated : asAPowerCutLeavesIt);
+
+        assertThat(startsWithAmnesia()).isEqualTo(isOutdated);
     }
 
     @Test

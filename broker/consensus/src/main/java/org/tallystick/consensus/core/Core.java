@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
@@ -14,6 +15,7 @@ import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.Proposal;
@@ -147,10 +149,12 @@ public final class Core {
     public void onHeartbeat(int member, Heartbeat heartbeat, int recoverySigners) {
         Heartbeat.Survey survey = heartbeat.survey();
         if (survey != null && survey.askerBoot() == boot) {
-            if (recoveries.onSurvey(member, survey, recoverySigners) && follower != null) {
+            boolean followsRecovery = recoveries.onSurvey(member, survey, recoverySigners);
+            amnesia.onSurvey(member, survey);
+            followsRecovery |= recoveries.takeDeferred();
+            if (followsRecovery && follower != null) {
                 follower.onRecoveryLearned();
             }
-            amnesia.onSurvey(member, survey);
         }
         amnesia.onStoredStart(member, heartbeat.opinion().storedStart());
         if (follower != null) {
@@ -356,6 +360,23 @@ public final class Core {
     public boolean honours(int keysThrough, Partition partition) {
         boolean hasHeardPeers = shared.eligibility().isDiskVouchedFor();
         return hasHeardPeers && epochs.honours(keysThrough, partition, () -> lacksNoCompleteRekeying(partition));
+    }
+
+    /**
+     * Whether to believe certificates that were judged by that roster. One of an earlier epoch passes with f + 1 keys in use, and to a
+     * replica that has missed a change, the liars' and the retired key are as many (P2). So it must have heard a quorum first.
+     *
+     * @param hasHeardAncestors whether a quorum has answered from the groups above, which tells it of a change as well as its peers do
+     */
+    public boolean honours(HistoryReply reply, Roster judgedBy, boolean hasHeardAncestors) {
+        boolean knowsTheRoster = hasHeardAncestors || shared.eligibility().isDiskVouchedFor();
+        return (knowsTheRoster && judgedBy.epoch() == epochs.roster().epoch())
+                || Stream.concat(
+                                reply.ranges().stream()
+                                        .map(range -> range.last().header()),
+                                reply.starts().stream()
+                                        .map(start -> start.trim().batch().header()))
+                        .allMatch(header -> header.epoch() == judgedBy.epoch());
     }
 
     /**

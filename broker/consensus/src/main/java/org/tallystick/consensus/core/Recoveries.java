@@ -1,6 +1,8 @@
 package org.tallystick.consensus.core;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.ledger.governance.ApprovedRecovery;
@@ -19,6 +21,9 @@ final class Recoveries {
 
     /** By member, the number of the last recovery that it has stated. A bare word can only keep that member from being counted. */
     private final ByKey<Integer> stated;
+
+    /** By member, a proof that rests on retired keys, until it is checked against a roster that peers have vouched for. */
+    private final Map<Integer, SignedRecovery> deferred = new TreeMap<>();
 
     // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
     private int signersInUse;
@@ -47,6 +52,33 @@ final class Recoveries {
         if (theirs == null || signers == 0) {
             return false;
         }
+        boolean isNews = theirs.bases().number() > enacted().number()
+                || (theirs.bases().number() == enacted().number() && signers > signersInUse());
+        if (isNews && signers < shared.seat().quorum()) {
+            deferred.put(member, theirs);
+            return false;
+        }
+        return take(theirs, signers);
+    }
+
+    /**
+     * To a replica that has missed one change, the liars and that change's retired key are more than f keys in use. The peers that
+     * vouch for its disk have told it of the change. Returns true if it follows a further recovery now.
+     */
+    boolean takeDeferred() {
+        if (deferred.isEmpty() || !shared.eligibility().isDiskVouchedFor()) {
+            return false;
+        }
+        boolean followsFurther = false;
+        for (SignedRecovery theirs : deferred.values()) {
+            int signers = theirs.signersInUse(epochs.roster(), shared.seat().groupId());
+            followsFurther |= signers > 0 && take(theirs, signers);
+        }
+        deferred.clear();
+        return followsFurther;
+    }
+
+    private boolean take(SignedRecovery theirs, int signers) {
         boolean isLater = theirs.bases().number() > enacted().number();
         if (isLater) {
             store(theirs);

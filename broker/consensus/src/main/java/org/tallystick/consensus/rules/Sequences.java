@@ -166,8 +166,8 @@ public final class Sequences {
         private final long governanceHeight;
         private @Nullable RowBudget budget;
 
-        /** By {@link RowKey#idHigh}, the expiry of the last renewable ID that has a first slice in the batch so far. */
-        private @Nullable Map<Long, Long> begun;
+        /** By row, the expiry of the last renewable ID that has a first slice in the batch so far. */
+        private @Nullable Map<RowKey, Long> begun;
 
         private Trial(long timeMillis, long governanceHeight) {
             this.timeMillis = timeMillis;
@@ -182,13 +182,13 @@ public final class Sequences {
                 return false;
             }
             RowKey key = slice.publisher().rowKey();
-            Long ownersExpiry = begun == null || !key.isRenewable() ? null : begun.get(key.idHigh());
+            Long ownersExpiry = begun == null || !key.isRenewable() ? null : begun.get(key);
             boolean hasRow = ownersExpiry == null
                     ? !beginsRow(slice, NEXT_AT_TIP) || takeRoomFor(slice)
                     : ownersExpiry <= key.expiresAtMillis();
             if (hasRow && slice.firstSequence() == 0 && key.isRenewable()) {
-                begun = begun != null ? begun : new HashMap<>();
-                begun.put(key.idHigh(), key.expiresAtMillis());
+                begun = begun != null ? begun : new TreeMap<>(SequenceTable::compare);
+                begun.put(key, key.expiresAtMillis());
             }
             return hasRow;
         }

@@ -1,7 +1,7 @@
 package org.tallystick.client.engine;
 
 import java.time.Duration;
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.GovernanceReader;
+import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.Routes;
@@ -108,13 +109,13 @@ public final class DecisionSpread {
 
         /** Each round counts afresh, because a node that once had the decision may have lost its disk since. */
         void ask(Route route) {
-            var holders = new BitSet();
-            IntPredicate hasQuorum = answers -> holders.cardinality() >= route.members.quorum();
+            var holders = new AnswersByKey<Boolean>(route);
+            IntPredicate hasQuorum = answers -> Collections.frequency(holders.values(), true) >= route.members.quorum();
             QuorumQuery.runUntil(
                     route,
                     id -> new ToNode.HeadProofQuery(id, Catalog.GOVERNANCE_PARTITION),
                     (member, answer) -> {
-                        holders.set(member, answer instanceof ToClient.HeadProof head && holdsAll(head.proof()));
+                        holders.add(member, answer instanceof ToClient.HeadProof head && holdsAll(head.proof()));
                         return answer instanceof ToClient.HeadProof;
                     },
                     hasQuorum,

@@ -12,7 +12,7 @@ import org.tallystick.ledger.codec.MalformedException;
 /**
  * Covers some of one member's publisher IDs by their credentials, in a bounded size (P9). It may cover too many, and never too few.
  *
- * @param lastExpiryMillis the latest at which any of them expires, or 0. So an ID that expires is covered by mistake for an hour at most
+ * @param lastExpiryMillis the latest at which any of them expires, or 0. No ID that expires later is covered
  * @param instances how many instances of a named ID it covers, from 0 on
  * @param listed the fingerprints of their credentials in rising order, while there are few
  * @param filter a Bloom filter of those fingerprints, once there are more

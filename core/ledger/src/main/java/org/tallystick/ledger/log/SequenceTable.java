@@ -93,7 +93,8 @@ public final class SequenceTable implements Encodable {
         }
     }
 
-    private static int compare(RowKey one, RowKey other) {
+    /** 0 for IDs that share a row. */
+    public static int compare(RowKey one, RowKey other) {
         return compare(one, other.name(), other.signer(), other.ending(), other.idHigh(), other.idLow());
     }
 

@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
@@ -73,7 +74,7 @@ final class LostDecisionsCheck {
 
     private final class Round {
         private final List<Outcome> outcomes;
-        private final List<Integer> stated = new ArrayList<>();
+        private final AnswersByKey<Integer> stated = new AnswersByKey<>(route);
         /** P5: the topics of other groups stay readable while no member of group 0 answers. */
         private final Scheduler.Alarm giveUp = scheduler.alarm(() -> finish(false));
 
@@ -90,11 +91,11 @@ final class LostDecisionsCheck {
                     ToNode.Ping::new,
                     (member, answer) -> {
                         giveUp.cancel();
-                        return stated.add(route.linkTo(member).recovery());
+                        return stated.add(member, route.linkTo(member).recovery());
                     },
-                    answers -> known.isSettledBy(stated),
+                    answers -> known.isSettledBy(stated.values()),
                     answers -> {
-                        known.conclude(stated);
+                        known.conclude(stated.values());
                         if (known.number() > 0) {
                             onKept.run();
                         }

@@ -2,7 +2,7 @@ package org.tallystick.client.engine.publish;
 
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
-import java.util.ArrayList;
+import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
@@ -44,16 +44,17 @@ final class LastRecovery {
             return;
         }
         isAsking = true;
-        var stated = new ArrayList<Integer>();
+        var stated = new AnswersByKey<Integer>(route);
         QuorumQuery.runUntil(
                 route,
                 ToNode.Ping::new,
-                (member, answer) -> stated.add(route.linkTo(member).recovery()),
-                answers -> known.isSettledBy(stated),
+                (member, answer) -> stated.add(member, route.linkTo(member).recovery()),
+                answers -> known.isSettledBy(stated.values()),
                 answers -> {
-                    known.conclude(stated);
-                    unconfirmed =
-                            known.isSettledBy(stated) ? 0 : stated.stream().reduce(named, Math::max);
+                    known.conclude(stated.values());
+                    unconfirmed = known.isSettledBy(stated.values())
+                            ? 0
+                            : stated.values().stream().reduce(named, Math::max);
                     onAsked.run();
                     scheduler.alarm(() -> isAsking = false).setIn(RETRY_MICROS);
                 });

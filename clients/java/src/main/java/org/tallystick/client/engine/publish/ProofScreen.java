@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -52,6 +53,7 @@ final class ProofScreen {
 
         final int factHash;
         final int sendersRecovery;
+        final int sendersKeyEpoch;
         final int bytes;
         final long cameAtMicros = scheduler.now();
         boolean isAskedAbout;
@@ -66,6 +68,7 @@ final class ProofScreen {
             this.fact = fact;
             this.factHash = fact.hashCode();
             this.sendersRecovery = from.recovery();
+            this.sendersKeyEpoch = route.keyEpochOf(from.member);
             this.bytes = proof.encode().length;
         }
 
@@ -132,6 +135,7 @@ final class ProofScreen {
         long senders = copies.stream()
                 .filter(one -> !isSurelyLost(one))
                 .filter(one -> one.sendersRecovery >= known.number())
+                .filter(one -> one.sendersKeyEpoch == route.keyEpochOf(one.from.member))
                 .mapToInt(one -> one.from.member)
                 .distinct()
                 .count();
@@ -157,13 +161,13 @@ final class ProofScreen {
         }
         isAsking = true;
         held.forEach(one -> one.isAskedAbout = true);
-        var stated = new ArrayList<Integer>();
+        var stated = new AnswersByKey<Integer>(route);
         QuorumQuery.runUntil(
                 route,
                 ToNode.Ping::new,
-                (member, answer) -> stated.add(route.linkTo(member).recovery()),
-                answers -> known.isSettledBy(stated),
-                answers -> conclude(stated));
+                (member, answer) -> stated.add(member, route.linkTo(member).recovery()),
+                answers -> known.isSettledBy(stated.values()),
+                answers -> conclude(stated.values()));
     }
 
     private void conclude(List<Integer> stated) {

@@ -4,11 +4,9 @@ import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICRO
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -39,17 +37,14 @@ public final class QuorumQuery {
 
     private final Scheduler.Alarm timeout;
     private final IntConsumer whenDone;
-    private final Route route;
-
-    /** By member whose answer counts, the epoch in which the key came in that it answered under. */
-    private final Map<Integer, Integer> keyEpochs = new TreeMap<>();
+    private final AnswersByKey<Boolean> counted;
 
     private int outstanding;
     private boolean isDone;
 
     private QuorumQuery(Route route, IntConsumer whenDone) {
         Scheduler scheduler = route.scheduler;
-        this.route = route;
+        this.counted = new AnswersByKey<>(route);
         this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
         this.timeout = scheduler.alarm(this::finish);
     }
@@ -113,11 +108,11 @@ public final class QuorumQuery {
      */
     public static void askForLastSlice(Route route, Supplier<ProvenLastSlice> inquiries, Consumer<LastSlice> whenDone) {
         var shownByRecovery = new TreeMap<Integer, ProvenLastSlice>();
-        var counted = new ArrayList<Integer>();
+        var counted = new AnswersByKey<Integer>(route);
         var heard = new BitSet();
-        ToIntFunction<Integer> naming = recovery -> Collections.frequency(counted, recovery);
-        IntSupplier mostNamed =
-                () -> counted.stream().max(Comparator.comparingInt(naming)).orElse(0);
+        ToIntFunction<Integer> naming = recovery -> Collections.frequency(counted.values(), recovery);
+        IntSupplier mostNamed = () ->
+                counted.values().stream().max(Comparator.comparingInt(naming)).orElse(0);
         runUntil(
                 route,
                 inquiries.get()::question,
@@ -129,15 +124,14 @@ public final class QuorumQuery {
                                     .computeIfAbsent(recovery, any -> inquiries.get())
                                     .accept(answer));
                     if (heard.get(member) && isCounted(route, answer)) {
-                        counted.add(recovery);
+                        counted.add(member, recovery);
                     }
                     return heard.get(member);
                 },
-                // Any answer that has gone with its key may have been among those that name this recovery.
-                left -> naming.applyAsInt(mostNamed.getAsInt()) - (counted.size() - left) >= route.members.quorum(),
-                left -> {
+                any -> naming.applyAsInt(mostNamed.getAsInt()) >= route.members.quorum(),
+                any -> {
                     int recovery = mostNamed.getAsInt();
-                    int answers = Math.max(0, naming.applyAsInt(recovery) - (counted.size() - left));
+                    int answers = naming.applyAsInt(recovery);
                     ProvenLastSlice latest = shownByRecovery.get(recovery);
                     ProvenLastSlice kept =
                             latest != null && answers >= route.members.quorum() && latest.setAsideWhatIsLost(recovery)
@@ -168,7 +162,7 @@ public final class QuorumQuery {
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
                         if (isCounted(route, answer)) {
-                            query.keyEpochs.put(member, route.keyEpochOf(member));
+                            query.counted.add(member, true);
                         }
                         if (!isPatient) {
                             // The rest get only so long once one member has answered.
@@ -233,9 +227,7 @@ public final class QuorumQuery {
         }
     }
 
-    /** A client with an old roster can hear a retired key before it hears of the change. With the liars, that would be more than f. */
     private int answers() {
-        keyEpochs.entrySet().removeIf(counted -> route.keyEpochOf(counted.getKey()) > counted.getValue());
-        return keyEpochs.size();
+        return counted.values().size();
     }
 }

@@ -87,7 +87,7 @@ public final class Route {
         this.announce = scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));
     }
 
-    int keyEpochOf(int member) {
+    public int keyEpochOf(int member) {
         return trusted.roster().keyEpoch(group, member);
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -121,15 +122,15 @@ final class RecoveryCheck {
         isAsking = true;
         List<Assignment> starting = List.copyOf(waiting);
         waiting.clear();
-        var stated = new ArrayList<Integer>();
+        var stated = new AnswersByKey<Integer>(route);
         QuorumQuery.runUntil(
                 route,
                 ToNode.Ping::new,
-                (member, answer) -> stated.add(route.linkTo(member).recovery()),
-                answers -> known.isSettledBy(stated),
+                (member, answer) -> stated.add(member, route.linkTo(member).recovery()),
+                answers -> known.isSettledBy(stated.values()),
                 answers -> {
                     isAsking = false;
-                    known.conclude(stated);
+                    known.conclude(stated.values());
                     List.copyOf(fetcher.assignments().values()).forEach(this::proceed);
                     starting.forEach(this::proceed);
                     if (!waiting.isEmpty()) {

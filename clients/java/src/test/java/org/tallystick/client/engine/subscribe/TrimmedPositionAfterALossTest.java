@@ -124,6 +124,17 @@ class TrimmedPositionAfterALossTest {
     }
 
     @Test
+    void oneMemberThatProvesTheLossIsEnoughToStopIt() {
+        Position saved = loseTwoMessages();
+        exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
+
+        resumeAfterTrimming(saved);
+        exchange.runFor(60_000);
+
+        assertDivergedAt(saved);
+    }
+
+    @Test
     void withoutAQuorumItReadsOnMarkedAndStopsOnceThereIsOne() {
         Position saved = loseTwoMessages();
         exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
