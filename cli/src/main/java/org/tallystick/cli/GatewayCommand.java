@@ -23,6 +23,7 @@ import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -77,6 +78,9 @@ final class GatewayCommand implements Callable<Integer> {
                     "Recognise an idempotent producer's retries for this long, up to 1500. Keep it above any delivery.timeout.ms. Default: 900.")
     private Duration producerIdle = GatewayOptions.DEFAULT_PRODUCER_IDLE;
 
+    @Mixin
+    private GatewayTopicOptions topics = new GatewayTopicOptions();
+
     // Off by default. It lets Prometheus and a supervisor watch the gateway. It is off because a machine often runs
     // several gateways, which would contend for a default port. Turn it on in production. The gain was not measured,
     // and
@@ -106,8 +110,12 @@ final class GatewayCommand implements Callable<Integer> {
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
         Address monitored = http == null ? null : Address.parse(http);
-        var gateway = Gateway.unlessServedElsewhere(
-                new GatewayOptions(listen, advertised == null ? host : advertised, loginPolicy(), producerIdle));
+        var gateway = Gateway.unlessServedElsewhere(new GatewayOptions(
+                listen,
+                advertised == null ? host : advertised,
+                loginPolicy(),
+                producerIdle,
+                topics.policy(users != null)));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
         if (monitored != null) {
             new HttpPort(monitored, routesOf(gateway)).start();

@@ -16,12 +16,14 @@ import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.RetirePublishers;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.SetAppBytes;
 import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.SetLevel;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.SeatChange;
 import picocli.CommandLine.Command;
@@ -93,11 +95,20 @@ final class ProposeCommand {
                             description = "The limit by size, for each partition. Default: as it is.")
                     @Nullable
                     Long bytes,
+            @Option(
+                            names = "--least-age",
+                            paramLabel = "AGE",
+                            converter = Units.Age.class,
+                            description = "The limit by size drops no younger message. 0s is none. Default: as it is.")
+                    @Nullable
+                    Long leastMillis,
             @Mixin ProposalOptions proposal) {
         proposal.propose((catalog, _) -> {
-            long present =
-                    catalog.topic(topic).map(found -> found.retention().bytes()).orElse(Retention.UNLIMITED);
-            return List.of(new SetRetention(topic, new Retention(millis, Objects.requireNonNullElse(bytes, present))));
+            Retention present = catalog.topic(topic).map(Topic::retention).orElse(Retention.DEFAULT);
+            long size = Objects.requireNonNullElse(bytes, present.bytes());
+            long keptMillis = size == Retention.UNLIMITED ? 0 : Math.min(present.leastMillis(), millis);
+            return List.of(new SetRetention(
+                    topic, new Retention(millis, size, Objects.requireNonNullElse(leastMillis, keptMillis))));
         });
     }
 
@@ -187,6 +198,21 @@ final class ProposeCommand {
                     boolean isByQuorum,
             @Mixin ProposalOptions proposal) {
         proposal.propose(new SetLevel(level, isByQuorum));
+    }
+
+    @Command(
+            name = "app-bytes",
+            description = "Cap what one of your own apps may hold of your share of the disks. It takes effect at once.")
+    void appBytes(
+            @Parameters(
+                            index = "0",
+                            paramLabel = "APP",
+                            description = "Or '*' for each app that has no cap of its own.")
+                    String app,
+            @Parameters(index = "1", paramLabel = "BYTES", description = "Such as 10GiB, or 'unlimited'.") String size,
+            @Mixin ProposalOptions proposal) {
+        long bytes = LimitCommand.parse(Limit.RETAINED_BYTES, size);
+        proposal.propose((_, member) -> List.of(new SetAppBytes(member, app, bytes)));
     }
 
     @Command(name = "app-rate", description = "Hold one of your own apps to a rate. It takes effect at once.")
