@@ -213,14 +213,27 @@ function readEndedRows(reader: Reader): void {
   readEndedIds(reader); // those that are barred
 }
 
+function readRetention(reader: Reader): void {
+  const unlimited = 1n << 60n;
+  const hasLeastAge = 1n << 61n;
+  const within = (least: bigint, value: bigint, most: bigint) =>
+    must(least <= value && value <= most, "a checkpoint's retention is out of range");
+  const millis = reader.u64();
+  const bytes = reader.u64();
+  within(1000n, millis, unlimited);
+  if (bytes < hasLeastAge) {
+    within(1024n, bytes, unlimited);
+  } else {
+    within(1024n, bytes - hasLeastAge, unlimited - 1n);
+    within(1000n, reader.u64(), millis);
+  }
+}
+
 export function readCheckpoint(reader: Reader): Checkpoint {
   const start = reader.position;
   const here = readSnapshot(reader);
   readSnapshot(reader); // the trim point
-  for (const least of [1000n, 1024n]) {
-    const retention = reader.u64();
-    must(least <= retention && retention <= 1n << 60n, "a checkpoint's retention is out of range");
-  }
+  readRetention(reader);
   const placements = reader.u32();
   const placementsRoot = reader.hash();
   must(reader.u32() <= MOST_RECOVERIES, "a checkpoint's recovery is out of range");

@@ -124,6 +124,7 @@ export class ForgedLog {
         dice.bytes(32),
       );
     const retention = (least: bigint) => u64(flaws.either("retention", least, least - 1n, 2n ** 60n, 2n ** 60n + 1n));
+    const leastAge = (bytes: bigint, millis: bigint) => concat(u64(2n ** 61n + bytes), u64(millis));
     const rows = (length: number) => new Uint8Array(length).fill(5);
     const noIds = new Uint8Array(24);
     const removal = concat(
@@ -137,7 +138,14 @@ export class ForgedLog {
       snapshot("here"),
       snapshot("trim point"),
       retention(1000n),
-      retention(1024n),
+      flaws.either(
+        "least age",
+        retention(1024n),
+        leastAge(1024n, 1000n),
+        leastAge(1024n, 999n),
+        leastAge(1024n, 1001n),
+        leastAge(2n ** 60n, 1000n),
+      ),
       u32(flaws.u32("placements", placements)),
       placementsRoot,
       u32(flaws.either("recovery", 0, 1, 1000, 1001)),

@@ -213,7 +213,9 @@ public final class LogSummary implements Encodable {
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
             retainedByApps.onMark(trimPoints.lastHeight(), checkpoint.here().height());
             trimPoints.add(time + doubtMillis(time, checkpoint.retention()), checkpoint.here());
-            thinOutMarks(checkpoint.retention(), agesInStrides ? Ageing.spareMillis(checkpoint.retention()) : 0);
+            thinOutMarks(
+                    checkpoint.retention().forThinning(),
+                    agesInStrides ? Ageing.spareMillis(checkpoint.retention()) : 0);
         }
         lacksMarks = lacksMarks && checkpoint.start().height() < start().height();
         trimPoints.trimTo(checkpoint.start());
@@ -232,7 +234,18 @@ public final class LogSummary implements Encodable {
     /** By how much a next checkpoint with this time puts every mark off. */
     private long uncountedMillis(long timeMillis, Retention retention) {
         long gapMillis = timeMillis - lastCheckpointMillis;
-        return gapMillis - Ageing.countedMillis(gapMillis, retention);
+        return gapMillis - Ageing.countedMillis(gapMillis, awaitedAge(retention));
+    }
+
+    /** The age whose strides count. A least age's are shorter, and would cost an idle partition many checkpoints once it is reached. */
+    private Retention awaitedAge(Retention retention) {
+        return trimPoints.count() > 0 && lastCheckpointMillis < mayGoBySizeAt(lastMarkMillis(), retention)
+                ? retention.leastAge()
+                : retention;
+    }
+
+    private long lastMarkMillis() {
+        return trimPoints.timeMillis(trimPoints.count() - 1);
     }
 
     /** The time by which that checkpoint judges the marks as they stand. */
@@ -335,12 +348,13 @@ public final class LogSummary implements Encodable {
     public long markDueAtMillis(Retention retention) {
         long waitMillis =
                 uncoveredBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis();
-        boolean isAgeing = Ageing.needsWitnesses(retention)
+        Retention awaited = awaitedAge(retention);
+        boolean isAgeing = Ageing.needsWitnesses(awaited)
                 && trimPoints.count() > 0
-                && lastCheckpointMillis < expiresAt(trimPoints.timeMillis(trimPoints.count() - 1), retention);
+                && lastCheckpointMillis < expiresAt(lastMarkMillis(), retention);
         return Math.min(
                 uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE,
-                isAgeing ? lastCheckpointMillis + Ageing.intervalMillis(retention) : Long.MAX_VALUE);
+                isAgeing ? lastCheckpointMillis + Ageing.intervalMillis(awaited) : Long.MAX_VALUE);
     }
 
     public boolean hasExpiredMarkAt(long timeMillis, Retention retention) {
@@ -369,7 +383,7 @@ public final class LogSummary implements Encodable {
         // But everybody replays the governance log from its first batch, and recoveries may begin it with checkpoints.
         boolean isAllGone = head.partition() != Catalog.GOVERNANCE_PARTITION
                 && trimTo.head().nextOffset() == head.nextOffset();
-        return new Checkpoint(here, isAllGone ? here : trimTo, retention.stated(), removal);
+        return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);
     }
 
     /** A liar may have dated the mark one slack early, and may date the trim one slack late. A leap of the clocks may pass for one stride. */
@@ -380,7 +394,10 @@ public final class LogSummary implements Encodable {
     private static long mayGoBySizeAt(long markMillis, Retention retention) {
         return retention.leastMillis() == 0
                 ? 0
-                : markMillis + retention.leastMillis() + 2 * retention.clockSlackMillis();
+                : markMillis
+                        + retention.leastMillis()
+                        + 2 * retention.clockSlackMillis()
+                        + Ageing.spareMillis(retention.leastAge());
     }
 
     public static LogSummary read(ByteReader in) {

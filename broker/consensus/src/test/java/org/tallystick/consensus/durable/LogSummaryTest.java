@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -134,6 +136,30 @@ class LogSummaryTest {
                 .sum();
         assertThat(keptBytes).as("the limit, and at most one least step").isBetween(2000L, 2000L + (1 << 20));
         assertThat(summary.checkpointDueAtMillis(retention)).isGreaterThan(Retention.UNLIMITED);
+    }
+
+    /** The first gap is one that a delay could explain. The others are short beside a retention of 30 days, and long beside the least age. */
+    @ParameterizedTest
+    @CsvSource({"true, 110", "true, 500", "true, 7200", "false, 110", "false, 7200"})
+    void aLeapOfTheClocksDoesNotShortenTheLeastAge(boolean hasLimitByAge, long leapSeconds) {
+        retention =
+                new Retention(hasLimitByAge ? Retention.DEFAULT.millis() : Retention.UNLIMITED, 2000, 3000 * SECOND);
+        passSecond(true);
+        long firstLoggedAt = now;
+        // So that the next mark lies in another of the least steps.
+        IntStream.range(0, 1100).forEach(_ -> passSecond(false));
+        IntStream.range(0, 5).forEach(_ -> passSecond(true));
+
+        now += leapSeconds * SECOND;
+        for (int second = 0; second < 6000 && summary.start().height() == 0; second++) {
+            passSecond(false);
+        }
+
+        assertThat(now - leapSeconds * SECOND - firstLoggedAt).isBetween(3000 * SECOND, 3300 * SECOND);
+        IntStream.range(0, 1500).forEach(_ -> passSecond(false));
+        assertThat(summary.checkpointDueAtMillis(retention) - now)
+                .as("the wait for the next checkpoint, once all is older than the least age")
+                .isGreaterThan(36_000 * SECOND);
     }
 
     /** Voters accept a checkpoint a minute, since a publisher may have asked for it. A leader needs no right to publish for that. */

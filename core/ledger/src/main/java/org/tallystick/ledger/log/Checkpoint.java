@@ -15,7 +15,7 @@ import org.tallystick.ledger.roster.LeaderSchedule;
  *
  * @param here the log up to the batch before this one
  * @param start the trim point: batches up to its height may be dropped. It is genesis, or some checkpoint's {@code here}
- * @param retention the topic's, as {@linkplain Retention#stated stated}, at the batch's governance height. A replica can thus take the batch before it has that height.
+ * @param retention the topic's, at the batch's governance height. A replica can thus take the batch before it has that height.
  * @param placementsRoot of the tree of all {@code placements} at the batch's governance height. Only the governance log's checkpoints state any
  * @param recovery the number of group 0's last recovery, or 0. Only the governance log's checkpoints state it
  */
@@ -30,7 +30,6 @@ public record Checkpoint(
         implements Encodable {
     public Checkpoint {
         require(recovery >= 0 && recovery <= LeaderSchedule.MAX_RECOVERY, "a checkpoint's recovery is out of range");
-        require(retention.leastMillis() == 0, "a checkpoint's retention is out of range");
     }
 
     /** One that states no placements and no recovery. */

@@ -50,11 +50,16 @@ public record Retention(long millis, long bytes, long leastMillis) implements En
     }
 
     /**
-     * What a checkpoint states, and thins its marks by. With a least age the size limit is left out, as a flood can then exceed
+     * What a checkpoint thins its marks by. With a least age the size limit is left out, as a flood can then exceed
      * it many times over, and a mark for each thirty-second of it would make them pile up (P9).
      */
-    public Retention stated() {
+    public Retention forThinning() {
         return leastMillis == 0 ? this : new Retention(millis, UNLIMITED);
+    }
+
+    /** Its least age, which it must have, as a retention by age alone. */
+    public Retention leastAge() {
+        return new Retention(leastMillis, UNLIMITED);
     }
 
     /** How long records may wait for a checkpoint. */

@@ -84,7 +84,7 @@ public final class RightsAudit {
     private void checkRetention(Batch batch, Checkpoint checkpoint, TopicHistory topic) {
         long head = catalog.head().height();
         long lastInForce = head;
-        while (lastInForce > 0 && !topic.at(lastInForce).retention().stated().equals(checkpoint.retention())) {
+        while (lastInForce > 0 && !topic.at(lastInForce).retention().equals(checkpoint.retention())) {
             lastInForce--;
         }
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
