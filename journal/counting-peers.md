@@ -15,7 +15,7 @@ partition that stood still for good. [protocol.md](../docs/reference/protocol.md
 | q − 1 peers share a governance height | **Failed.** A confirmation stayed in its moment (`SharedHeightTest`). | The same. |
 | q echoes end a silence | Held. The height that they demand is kept, but it was found while all q keys were in use. | Held: q peers include one that knows. |
 | A lock or a `NewView` | Held: retired keys count only where there is no rekey checkpoint. | **Failed.** The node took a lock before any peer had answered, and no leader could ever cover it (`UnheardOfRekeyTest`). |
-| A certificate | Held: more than f of its keys must be in use. | Held, unless q keys of its epoch are in bad hands. |
+| A certificate | Held: more than f of its keys must be in use. | It was thought to hold, and [did not](the-eleventh-reading-of-the-core.md). |
 | A recovery, and a parent's stamps | **Failed.** They have pages of their own among the [bugs](bugs/README.md). | The same. |
 | A client's questions to the members | Held: each count is over the answers to one question. | **Failed** for quorums: an answer went on counting once its key was known to be retired (`AnswerUnderARetiredKeyTest`). No such fix helps a count of f + 1, which can be complete before any honest member is heard. The threat model has always excepted that. |
 
@@ -45,6 +45,6 @@ No rule for the nodes can prevent that. The two see just what they would see if 
 | Vote only once current. | It passes the test, whose liars overstate their heights, and fails as soon as they stop. It would also keep a node with a full disk from governing. |
 | Verifiers demand an anchor as soon as one key is retired. | The two honest nodes still hold a fork. Every old receipt stops being conclusive at the first change, and history cannot be read from one node while a change is under way (P5). |
 | Complete at n − 1 nodes. | Four keys are no quorum. But the last node may be running and cut off, and commit on three false ATTESTs. And one lost disk makes two again. |
-| **Complete only when every node of the group has it.** | Chosen. A node is then unaware only after it has lost its disk and been given an old roster file. One such node is safe. Two that vouch for each other are a rollback that nobody can see, which always counted towards f. |
+| **Complete only when every node of the group has it.** | Chosen. A node is then unaware only after it has lost its disk and been given an old roster file. One such node is safe, if it has missed only one change. Two that vouch for each other are a rollback that nobody can see, which always counted towards f. |
 
 The price is that a node which is down, or lies, keeps a change from being complete. That must not hold up the next change, which may be that node's replacement. So the next needs only q nodes, as before.
