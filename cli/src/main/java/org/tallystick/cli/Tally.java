@@ -19,7 +19,6 @@ import org.tallystick.ledger.governance.AppSet;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ScopeType;
 
 /** The entry point, and the one place where a failure becomes a message and an exit code. */
 @Command(
@@ -52,19 +51,12 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class
         },
         footer = {
+            "  cache       Make the cache with which nodes, gateways and commands start faster.",
             "  bench       Run a workload with faults against a fresh exchange, and judge it.",
             "  simulate    Run the protocol in the deterministic simulator.",
             "%nNew here? Try: ./tally demo"
         })
-public final class Tally {
-    @SuppressWarnings("UnusedVariable") // Read by picocli.
-    @Option(
-            names = {"-h", "--help"},
-            usageHelp = true,
-            scope = ScopeType.INHERIT,
-            description = "Show this help.")
-    private boolean help;
-
+public final class Tally extends BareTally {
     @SuppressWarnings("UnusedVariable") // Read by picocli.
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
     private boolean version;
@@ -119,7 +111,7 @@ public final class Tally {
                             + " looks like an option, and is the name of a file here. Write ./ before the names of files, or rename it.");
             return CommandLine.ExitCode.USAGE;
         }
-        return new CommandLine(new Tally())
+        return commandLineFor(args)
                 .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
                 // A key or a file name may start with @.
                 .setExpandAtFiles(false)
@@ -129,6 +121,16 @@ public final class Tally {
                 .setUsageHelpWidth(100)
                 .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()))
                 .execute(args);
+    }
+
+    /** Picocli reads every option of every subcommand that it is given, which takes longer than most commands do. */
+    private static CommandLine commandLineFor(String[] args) {
+        return Arrays.stream(Tally.class.getAnnotation(Command.class).subcommands())
+                .filter(command -> args.length > 0
+                        && args[0].equals(command.getAnnotation(Command.class).name()))
+                .findFirst()
+                .map(command -> new CommandLine(new BareTally()).addSubcommand(command))
+                .orElseGet(() -> new CommandLine(new Tally()));
     }
 
     private static int report(Throwable failure, PrintWriter err) {

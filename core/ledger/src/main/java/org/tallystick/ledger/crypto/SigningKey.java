@@ -41,7 +41,7 @@ public final class SigningKey {
 
     /** Signs what {@link SignaturePurpose#message} returned. */
     public Signature sign(byte[] message) {
-        NativeEd25519 fast = NativeEd25519.INSTANCE;
+        NativeEd25519 fast = Ed25519Choice.nativeForNextUse();
         if (fast == null) {
             byte[] signature = new byte[Signature.BYTES];
             Ed25519.sign(seed, 0, verifyingKey.bytes, 0, message, 0, message.length, signature, 0);

@@ -29,7 +29,7 @@ public final class VerifyingKey extends FixedBytes {
     }
 
     public boolean verifies(byte[] message, Signature signature) {
-        NativeEd25519 fast = NativeEd25519.INSTANCE;
+        NativeEd25519 fast = Ed25519Choice.nativeForNextUse();
         if (fast == null) {
             return verifiesPortably(message, signature);
         }
