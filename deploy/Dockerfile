@@ -7,6 +7,7 @@ RUN useradd --uid 7100 --no-create-home tallystick \
 COPY bin /opt/tallystick/bin
 COPY lib /opt/tallystick/lib
 ENV PATH=/opt/tallystick/bin:$PATH
+RUN tally cache
 USER tallystick
 VOLUME /var/lib/tallystick
 EXPOSE 7100 7200

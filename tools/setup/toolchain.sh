@@ -18,6 +18,9 @@ prefer_utf8() {
     fi
 }
 
+# For a command that ends within seconds, before the compilers and native Ed25519 would pay off. See journal/a-fast-start.md.
+brief_options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=4 -Dtallystick.portableSignatures=200)
+
 # A node's options start it with 1,344 MiB of heap, and Java refuses a smaller -Xmx beside that. This adds to $options.
 fit_small_heap() {
     local small='-Xmx(1[gG]|1?[0-9]{1,3}[mM])( |$)'

@@ -83,6 +83,7 @@ public record LaunchOptions(String mainClass, String classpath, List<String> jvm
         command.add("-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, 2 * cores / nodesOnMachine)));
         command.add("-XX:CICompilerCount=2");
         command.add("-Djava.io.tmpdir=" + temporaryFolder);
+        command.addAll(InheritedCache.optionsFor(classpath));
         command.addAll(jvmOptions);
         command.addAll(List.of("-cp", classpath, mainClass, configFile.toString()));
         command.addAll(arguments);
