@@ -11,12 +11,27 @@ name_cache() {
     cache=$1/${cache// /-}
 }
 
-# If $cache is complete, this changes $classpath and adds to $options. A JVM that cannot use it starts without it, and says nothing.
+# A heap of 32 GiB has wider pointers, and so needs a cache of its own. By default a node's heap is 60% of the memory.
+is_machine_large() {
+    (($(memory_gib) >= 53))
+}
+
+has_large_heap() {
+    if [[ ${TALLY_JAVA_OPTS:-} = *-Xmx* ]]; then
+        [[ $TALLY_JAVA_OPTS =~ -Xmx([0-9]+)[gG] ]] && ((BASH_REMATCH[1] >= 32))
+    else
+        [ "$1" = node ] && is_machine_large
+    fi
+}
+
+# If $cache is complete, this changes $classpath and adds to $options for the command $1. A JVM that cannot use the cache starts
+# without it, and says nothing.
 use_cache() {
-    local rivals="-Xshare|AOT|Shared|ArchiveClasses" # Java refuses to start with any of these beside a cache.
-    [[ -r $cache/classpath && -r $cache/classes.aot && ! "${TALLY_JAVA_OPTS:-} ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-}" =~ $rivals ]] || return 0
+    local file=$cache/classes.aot rivals="-Xshare|AOT|SharedArchive|ArchiveClasses" # Java refuses any of these beside a cache.
+    ! has_large_heap "${1:-}" || file=$cache/large-heap.aot
+    [[ -r $cache/classpath && -r $file && ! "${TALLY_JAVA_OPTS:-} ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-}" =~ $rivals ]] || return 0
     IFS= read -r classpath <"$cache/classpath"
-    options+=("-XX:AOTCache=$cache/classes.aot" -XX:+UseCompactObjectHeaders '-Xlog:aot*=off,cds*=off')
+    options+=("-XX:AOTCache=$file" -XX:+UseCompactObjectHeaders '-Xlog:aot*=off,cds*=off')
 }
 
 # Takes $cache for this process to fill, and deletes the outdated ones. It fails if another has taken it.
@@ -30,7 +45,7 @@ claim_cache() {
 
 fill_cache() {
     "$JAVA_HOME/bin/java" -Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$classpath" \
-        org.tallystick.cli.cache.StartCache "$cache" </dev/null >>"$cache/log" 2>&1
+        org.tallystick.cli.cache.StartCache "$cache" "$(is_machine_large && echo true)" </dev/null >>"$cache/log" 2>&1
 }
 
 # `tally cache`

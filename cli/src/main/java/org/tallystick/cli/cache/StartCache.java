@@ -18,29 +18,26 @@ public final class StartCache {
 
     private StartCache() {}
 
-    /** Takes an empty folder. The file "classpath" appears in it last, and lists the jars for which "classes.aot" holds. */
+    /**
+     * Takes an empty folder, and whether to make "large-heap.aot" there beside "classes.aot". The file "classpath" appears last, and lists
+     * the jars for which they hold.
+     */
     public static void main(String[] args) throws IOException {
         Path folder = Path.of(args[0]);
         var jars = new ArrayList<String>();
-        for (String jar : System.getProperty("java.class.path").split(":")) {
-            jars.add(jar.matches(".*/bc\\w+-jdk[^/]*") ? unsignedCopy(Path.of(jar), folder) : jar);
+        String shipped = System.getProperty("java.class.path");
+        for (String jar : shipped.split(":")) {
+            if (jar.matches(".*/bc\\w+-jdk[^/]*")) {
+                jars.add(unsignedCopy(Path.of(jar), folder));
+            }
         }
+        // The originals stay behind their copies, since `tally dev` may start a node after this folder has been
+        // deleted.
+        jars.add(shipped);
         String classpath = String.join(":", jars);
-        Path scratch = Files.createTempDirectory("tallystick-rehearsal-");
-        Path cache = folder.resolve("classes.aot");
-        try {
-            String recording = "-XX:AOTConfiguration=" + scratch.resolve("recording");
-            java(
-                    folder,
-                    recording,
-                    "-XX:AOTMode=record",
-                    "-cp",
-                    classpath,
-                    Rehearsal.class.getName(),
-                    scratch.toString());
-            java(folder, recording, "-XX:AOTMode=create", "-XX:AOTCache=" + cache, "-cp", classpath);
-        } finally {
-            Folders.delete(scratch);
+        make(folder, "classes.aot", "-XX:+UseCompressedOops", classpath);
+        if (Boolean.parseBoolean(args[1])) {
+            make(folder, "large-heap.aot", "-XX:-UseCompressedOops", classpath);
         }
         // The JVM does not check the cache's contents, so a power cut must not leave a part of it in use.
         Path list = Files.writeString(folder.resolve("classpath.partial"), classpath + "\n");
@@ -52,6 +49,17 @@ public final class StartCache {
             }
         }
         Files.move(list, folder.resolve("classpath"));
+    }
+
+    private static void make(Path folder, String name, String pointers, String classpath) throws IOException {
+        Path scratch = Files.createTempDirectory("tallystick-rehearsal-");
+        try {
+            var both = List.of("-XX:AOTConfiguration=" + scratch.resolve("recording"), pointers, "-cp", classpath);
+            java(folder, both, "-XX:AOTMode=record", Rehearsal.class.getName(), scratch.toString());
+            java(folder, both, "-XX:AOTMode=create", "-XX:AOTCache=" + folder.resolve(name));
+        } finally {
+            Folders.delete(scratch);
+        }
     }
 
     /** The cache holds no class of a signed jar. Only a security provider needs its signature, and Bouncy Castle is not used as one. */
@@ -73,13 +81,14 @@ public final class StartCache {
         return copy.toString();
     }
 
-    private static void java(Path folder, String... arguments) throws IOException {
+    private static void java(Path folder, List<String> options, String... arguments) throws IOException {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(LaunchOptions.defaultJvmOptions());
         command.addAll(List.of("-Xms256m", "-Xmn128m", "-Xmx1g", "-XX:TieredStopAtLevel=1"));
         // That machine code would tie the cache to this kind of processor.
         command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
+        command.addAll(options);
         command.addAll(List.of(arguments));
         int exitCode = ChildProcess.start(command, folder.resolve("log")).awaitExit(PATIENCE);
         if (exitCode != 0) {
