@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -59,6 +60,7 @@ final class BatchSource {
                         0,
                         0,
                         new CreateTopic("topic-" + i, partitionsEach, retentions.apply(1 + i * partitionsEach))
+                                .with(Access.CLOSED)
                                 .encode()))
                 .toList());
     }
