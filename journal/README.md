@@ -125,6 +125,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) | The node and the simulator share their wiring and their lies. | Holds |
 | [cycles-and-one-rate-limiter](cycles-and-one-rate-limiter.md) | Packages form no cycles, and no two classes share a name. | Holds |
 | [how-long-the-check-takes](how-long-the-check-takes.md) | What the check runs, and how long that takes. | Amended by [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) |
+| [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Holds |
 | [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Holds |
 
 ## Testing and attacks

@@ -41,7 +41,7 @@ process for each folder instead. It ends after any command that leaves a thread 
 **Faults on nodes inside the test's JVM.** Threads cannot be frozen or killed, and a store that is closed is not one that lost power.
 `LostRunsTest` is the one class that stops such nodes and goes on. It does so to copy their folders, and its subject is the gateway.
 
-**Cheaper starts for the remaining processes.** None of these is in use.
+**Cheaper starts for the remaining processes.** Of these, only the cache is in use: see [a-fast-start](a-fast-start.md).
 
 | A node's start, until it is ready | Quiet machine | Busy machine |
 |---|---|---|
@@ -52,8 +52,14 @@ process for each folder instead. It ends after any command that leaves a thread 
 | The cache, no verification, unsigned copies of four jars, and native libraries unpacked beforehand | 1.6 s | 2.4 s |
 
 We had expected more of the cache. It cannot hold classes from signed jars, which the two cryptography libraries are, and 37% of a
-cached command is the JIT. It must be trained again after each build, and the last row tests jars that we do not ship. We estimate
-that the cache alone would save one minute on 32 cores. It is the next thing to try.
+cached command is the JIT.
+
+## On two cores
+
+`./check` took 20 min 52 s and 31 minutes of processor time, and its processes held at most 10.1 GiB together. Of 2,459 tests, two failed for
+reasons apart from the machine: an outdated hash of a format, and a renamed test. `RosterChangesTest`, `HaltedGroupTest`, `ManyGroupsTest`,
+`KafkajsRetryTest` and `DurabilityTest` then passed in 13 min 44 s and 4.9 GiB. They were the heaviest that we had timed, which was not all.
+The memory was sampled every 4 s, and not limited. Neither run had the start cache.
 
 ## Sweeps and traces
 
