@@ -44,7 +44,7 @@ claim_cache() {
 }
 
 fill_cache() {
-    "$JAVA_HOME/bin/java" -Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$classpath" \
+    nice "$JAVA_HOME/bin/java" -Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$classpath" \
         org.tallystick.cli.cache.StartCache "$cache" "$(is_machine_large && echo true)" </dev/null >>"$cache/log" 2>&1
 }
 

@@ -131,6 +131,7 @@ async function theSavedVerifierWorksOffline(page: Page) {
     await saved.getByLabel("Choose a roster").setInputFiles(join(ROOT, "docs/vectors", roster));
     await drop(saved, Object.fromEntries(some.map(({ file }) => [file, vector(file)])));
     const expected = some.map(({ file, verdict: { valid, kind, conclusive } }) => {
+      if (kind === "unsigned-receipt") return `Logged, but not signed ${file}`;
       return `${valid ? `✓ Valid ${kind}${conclusive ? "" : ", but not conclusive"}` : "✗ Not valid"} ${file}`;
     });
     const headings = () => saved.locator(".verdict h3").allTextContents();

@@ -44,14 +44,12 @@ public record SharesInUse(
         var capsByKey = new HashMap<Long, Long>();
         caps.forEach((app, bytes) -> capsByKey.put(RowKey.nameOf(member, app), bytes));
         long usualCap = caps.getOrDefault(SetAppBytes.EACH_APP, Retention.UNLIMITED);
-        long[] fullest = {0};
-        if (!caps.isEmpty()) {
-            holdings.forEachApp((app, bytes) -> {
-                if (RowKey.memberIn(app) == member) {
-                    fullest[0] = Math.max(fullest[0], 100 * bytes / capsByKey.getOrDefault(app, usualCap));
-                }
-            });
-        }
-        return fullest[0];
+        return caps.isEmpty()
+                ? 0
+                : holdings.apps()
+                        .filter(app -> RowKey.memberIn(app) == member)
+                        .map(app -> 100 * holdings.appBytes(app) / capsByKey.getOrDefault(app, usualCap))
+                        .max()
+                        .orElse(0);
     }
 }

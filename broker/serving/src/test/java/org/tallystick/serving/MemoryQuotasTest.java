@@ -51,7 +51,7 @@ class MemoryQuotasTest {
         hoard(node.guest);
         FakeClient client = node.connect(node.guest);
 
-        List<PublisherId> ids = publishUnder(node.guest, client, LongStream.rangeClosed(1, 100));
+        List<PublisherId> ids = publishUnder(node.guest, client, LongStream.rangeClosed(1001, 1100));
 
         assertThat(client.offsetsLogged()).hasSize(100);
         assertThat(ids.stream().filter(this::isAwaited)).isEqualTo(ids.subList(96, 100));
@@ -60,7 +60,7 @@ class MemoryQuotasTest {
     @Test
     void publisherIdsTakeFromTheShareUntilTheirConnectionCloses() {
         FakeClient client = node.connect(node.guest);
-        publishUnder(node.guest, client, LongStream.rangeClosed(1, 100));
+        publishUnder(node.guest, client, LongStream.rangeClosed(1001, 1100));
         assertThat(hoard(node.guest)).isEqualTo(CONNECTIONS - 1);
 
         client.hangUp();

@@ -2,6 +2,7 @@ package org.tallystick.consensus.rules;
 
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.LongLongConsumer;
@@ -54,9 +55,11 @@ public final class Holdings {
         return bytesByApp.get(app);
     }
 
-    /** For each app whose {@link #appBytes} are not 0. */
-    public void forEachApp(LongLongConsumer appAndBytes) {
-        bytesByApp.forEach(appAndBytes);
+    /** Those whose {@link #appBytes} are not 0. */
+    public LongStream apps() {
+        LongStream.Builder apps = LongStream.builder();
+        bytesByApp.forEach((app, _) -> apps.add(app));
+        return apps.build();
     }
 
     /** Call it before the partition is first charged. */

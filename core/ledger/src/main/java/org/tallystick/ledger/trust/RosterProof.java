@@ -37,14 +37,17 @@ public record RosterProof(
 
     /** The same with only the latest changes, so that its size does not grow with their number. The last stays, and names the epoch. */
     public RosterProof recent() {
-        int first = changes.size();
-        for (int bytes = 0; first > 0 && changes.size() - first < RECENT_CHANGES; first--) {
-            bytes += changes.get(first - 1).batch().sizeBytes();
-            if (bytes > RECENT_BYTES && first < changes.size()) {
-                break;
-            }
+        int first = Math.max(0, changes.size() - RECENT_CHANGES);
+        while (first < changes.size() - 1 && bytesFrom(first) > RECENT_BYTES) {
+            first++;
         }
         return first == 0 ? this : new RosterProof(changes.subList(first, changes.size()), charter);
+    }
+
+    private long bytesFrom(int first) {
+        return changes.subList(first, changes.size()).stream()
+                .mapToLong(change -> change.batch().sizeBytes())
+                .sum();
     }
 
     public Verifier verifierFor(Roster known, int group) throws InvalidProofException {
