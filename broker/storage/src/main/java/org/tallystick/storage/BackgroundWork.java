@@ -23,8 +23,8 @@ final class BackgroundWork {
     static final int MAX_TASKS = 6;
 
     /**
-     * {@link #afterSync} applies up to this much itself, and leaves more to the executor, so that the next sync is not
-     * held up.
+     * Frames are applied this much at a time, so that a thread wakes seldom, and finds a partition in its cache for all the
+     * records of a batch. A reader applies what waits, so more would make it slow.
      */
     private static final int APPLYING_DUE_BYTES = Limits.MIB;
 
@@ -37,7 +37,7 @@ final class BackgroundWork {
      */
     private static final int ARCHIVE_HELPERS = 2;
 
-    /** Expired files are kept for reuse only if the next archive pass is to be expected this soon. */
+    /** Expired files are kept for reuse if the next archive pass is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
     private static final int JOURNAL_PER_COST = 20;
@@ -107,21 +107,14 @@ final class BackgroundWork {
         scheduleWhatIsDue();
     }
 
-    /** On the appending thread, once its votes have left. It applies the last frame only if that is quick. */
-    void afterSync() {
-        long covered = journalBytes.get();
-        if (applying.behind() < APPLYING_DUE_BYTES && storeState.applyQueuedIfQuick()) {
-            applying.onDone(covered);
-        } else {
-            applying.schedule();
-        }
-    }
-
     void onTime(long millis, boolean isRoomLeft) {
         hasRoom = isRoomLeft;
         long bytes = journalBytes.get();
         long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, millis);
-        spareFiles.want(isRoomLeft && perSecond >= options.archivePassBytes() / SPARES_WAIT_SECONDS);
+        boolean isPassNear = perSecond >= options.archivePassBytes() / SPARES_WAIT_SECONDS;
+        // A journal whose segments are kept as history has no others to write over, and a sync that grows a file is
+        // slow.
+        spareFiles.want(isRoomLeft && (isPassNear || archive.isDiskBusy()));
         archive.onTime(millis, perSecond, isRoomLeft);
         // A full store may get no more appends.
         scheduleWhatIsDue();

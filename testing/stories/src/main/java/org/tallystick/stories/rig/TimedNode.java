@@ -281,23 +281,14 @@ final class TimedNode implements Platform, NodeObserver {
 
     @Override
     public Journal journal() {
-        return new Journal() {
-            @Override
-            public void appendAndSync(List<JournalRecord> records) {
-                processor.charge(Prices.SYNC + Prices.SIGN);
-                for (JournalRecord record : records) {
-                    processor.charge(rig.prices.toJournal(record));
-                    unsyncedBytes += record instanceof JournalRecord.Held held
-                            ? held.batch().sizeBytes()
-                            : 0;
-                }
-                store().appendAndSync(records);
+        return records -> {
+            processor.charge(Prices.SYNC + Prices.SIGN);
+            for (JournalRecord record : records) {
+                processor.charge(rig.prices.toJournal(record));
+                unsyncedBytes +=
+                        record instanceof JournalRecord.Held held ? held.batch().sizeBytes() : 0;
             }
-
-            @Override
-            public void afterSync() {
-                store().afterSync();
-            }
+            store().appendAndSync(records);
         };
     }
 
