@@ -164,6 +164,11 @@ public final class Serving {
         notice(shard -> shard.onStanding(changed));
     }
 
+    /** See {@link Effects#missed}. */
+    public void missed(long members) {
+        notice(shard -> shard.standbys.onMissed(members));
+    }
+
     void sendClientsAway() {
         mailboxes.forEach(mailbox -> mailbox.shard.thread.execute(mailbox.shard::sendClientsAway));
     }

@@ -75,6 +75,11 @@ public final class Session {
             case ToNode.StatusQuery query -> queryHandler.answer(query);
             case ToNode.RecoveryQuery query -> queryHandler.answer(query);
             case ToNode.Accuse accusation -> queryHandler.answer(accusation);
+            case ToNode.StandBy standBy -> {
+                publishHandler.close();
+                subscriptions.close();
+                shard.standbys.add(this, standBy.member());
+            }
             case ToNode.Ping ping -> send(new ToClient.Pong(ping.id()));
             case ToNode.ClockQuery query ->
                 send(new ToClient.ClockReading(query.id(), Math.max(0, shard.host.dateMillis())));

@@ -37,6 +37,7 @@ public final class Shard {
     final UnreadBytes unread;
     final GovernanceCache governance = new GovernanceCache();
     final OwedHeights owedHeights = new OwedHeights(this);
+    final StandbySessions standbys = new StandbySessions(this);
     final Acknowledgements acknowledgements;
     final WriteCoalescer writeCoalescer;
     final RecentHeights recentHeights;
@@ -193,6 +194,7 @@ public final class Shard {
         heights = latest;
         heedDecisions();
         standing = present;
+        standbys.onMissed(0);
     }
 
     /** P7: a node that is catching up says nothing about the log. */
@@ -228,6 +230,7 @@ public final class Shard {
 
     void forget(Session session) {
         sessions.remove(session);
+        standbys.remove(session);
         servingCounters.connections.decrement();
     }
 }

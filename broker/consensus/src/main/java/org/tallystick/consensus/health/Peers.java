@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.ledger.wire.Standing;
 
 /** Watches the other nodes, not their partitions, and works out from them where this node stands. */
@@ -39,6 +40,7 @@ public final class Peers {
     private long unfit;
 
     private long absent;
+    private long missed;
 
     /** True once the node is about to stop. See {@link ControlledShutdown}. */
     boolean isLeaving;
@@ -242,6 +244,21 @@ public final class Peers {
         }
         if (absent != absentBefore) {
             env.effects().absent(absent);
+        }
+        reportMissed();
+    }
+
+    /** Silence counts only up to the time by which the rest of a quorum was heard, so this node's own pause names nobody. */
+    private void reportMissed() {
+        long before = missed;
+        missed = 0;
+        for (Peer peer : others) {
+            if (quorumHeardAt - peer.heardAt > env.tuning().heartbeatMicros() + Timings.TICK_MICROS) {
+                missed |= 1L << peer.member;
+            }
+        }
+        if (missed != before) {
+            env.effects().missed(missed);
         }
     }
 

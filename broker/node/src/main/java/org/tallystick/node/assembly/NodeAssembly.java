@@ -250,6 +250,11 @@ public final class NodeAssembly {
         }
 
         @Override
+        public void missed(long members) {
+            serving.missed(members);
+        }
+
+        @Override
         public void askAncestor(int group, int member, ParentQuestion question) {
             int askedIn = inspector.roster().epoch();
             platform.askAncestor(group, member, question, (parent, answer) -> {

@@ -71,6 +71,21 @@ public final class ScriptedNode {
         sessions.forEach(session -> session.say(new ToClient.StandingIs(next, log.recovery())));
     }
 
+    public void misses(int member) {
+        sessions.stream()
+                .filter(session -> session.memberInUse == member)
+                .forEach(session -> session.say(new ToClient.Missed(member)));
+    }
+
+    /** Ends a freeze as a real process does, which finds in its sockets all that was sent meanwhile. */
+    public void thaws() {
+        isFrozen = false;
+        for (Session session : sessions) {
+            session.unread.forEach(session::send);
+            session.unread.clear();
+        }
+    }
+
     public void crashes() {
         isDown = true;
         List.copyOf(sessions).forEach(Session::breaks);
@@ -123,7 +138,9 @@ public final class ScriptedNode {
         private final Set<PublisherId> publishers = new HashSet<>();
         private final Map<Integer, Integer> heights = new TreeMap<>();
         private final Map<Integer, Long> subscriptionIds = new TreeMap<>();
+        private final List<ToNode> unread = new ArrayList<>();
         private long creditBytes;
+        private int memberInUse = -1;
 
         Session(Consumer<Consumer<Network.Receiver>> toClient) {
             this.toClient = toClient;
@@ -132,6 +149,9 @@ public final class ScriptedNode {
         @Override
         public void send(ToNode sent) {
             exchange.afterOneHop(() -> {
+                if (isFrozen) {
+                    unread.add(sent);
+                }
                 ToNode request = isFrozen || !sessions.contains(this) ? null : hears.apply(sent);
                 if (request != null) {
                     answer(ByteReader.decode(request.encode(), ToNode::read));
@@ -176,6 +196,10 @@ public final class ScriptedNode {
                 subscribe.after().forEach(after -> subscriptionIds.put(after.partition(), subscribe.id()));
             } else if (request instanceof ToNode.Unsubscribe unsubscribe) {
                 unsubscribe.partitions().forEach(heights::remove);
+            } else if (request instanceof ToNode.StandBy standBy) {
+                memberInUse = standBy.member();
+                publishers.clear();
+                heights.clear();
             } else if (request instanceof ToNode.Credit credit) {
                 creditBytes += credit.bytes();
             } else if (request instanceof ToNode.Ping ping) {

@@ -291,6 +291,14 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** The node has stopped hearing the member that the client named in {@link ToNode.StandBy}. */
+    record Missed(int member) implements ToClient {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(22).u8(member);
+        }
+    }
+
     /** The node has checked the evidence, and keeps it. */
     record EvidenceAccepted(long id) implements Answer {
         @Override
@@ -337,6 +345,7 @@ public sealed interface ToClient extends Encodable {
             case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read), in.bool());
             case 20 -> new EvidenceAccepted(in.i64());
             case 21 -> new ClockReading(in.i64(), in.u64());
+            case 22 -> new Missed(in.u8());
             case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
             default -> throw new MalformedException("unknown kind of answer");
         };

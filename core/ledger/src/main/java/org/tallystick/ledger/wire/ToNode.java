@@ -115,6 +115,17 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /**
+     * The client uses that member, and holds this connection in reserve. The node ends its subscriptions, acknowledges nothing until
+     * it publishes again, and sends {@link ToClient.Missed} whenever it misses that member.
+     */
+    record StandBy(int member) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(22).u8(member);
+        }
+    }
+
     /** Answered by {@link ToClient.Status}, whatever the node's standing. */
     record StatusQuery(long id, boolean withViews) implements ToNode {
         @Override
@@ -190,6 +201,7 @@ public sealed interface ToNode extends Encodable {
             case 14 -> new FinalSequenceQuery(in.i64(), PublisherId.read(in), in.u32());
             case 20 -> new Accuse(in.i64(), Evidence.read(in));
             case 21 -> new ClockQuery(in.i64());
+            case 22 -> new StandBy(in.u8());
             case 30 -> new RecoveryQuery(in.i64());
             default -> throw new MalformedException("unknown kind of client request");
         };

@@ -166,7 +166,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             for (Transmission sent : unanswered.values()) {
                 // A standby that has won need not get its hedges again.
                 sent.isSent =
-                        writer != null && writer.equals(sent.hedgedOn) && writer.changedAtMicros() < sent.cutAtMicros;
+                        writer != null && writer.equals(sent.hedgedOn) && writer.droppedAtMicros() < sent.cutAtMicros;
                 sent.hedgedOn = null;
             }
             hasUnsent = !unanswered.isEmpty();

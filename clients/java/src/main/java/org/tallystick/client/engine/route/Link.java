@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
@@ -70,6 +71,14 @@ public final class Link implements Network.Receiver {
     private long catchingUpAtMicros = Long.MIN_VALUE / 2;
     private long partAtMicros = Long.MIN_VALUE / 2;
     private long pongDueMicros = Scheduler.NEVER;
+    private long roundTripMicros = PATIENCE_MICROS;
+    private long warnedAtMicros = Long.MIN_VALUE / 2;
+    private long leftAtMicros = Long.MIN_VALUE / 2;
+    private long forgotAtMicros = Long.MIN_VALUE / 2;
+
+    /** When a slice was last sent, or {@link Scheduler#NEVER} if the member has since been told to stand by. */
+    private long publishedAtMicros = Scheduler.NEVER;
+
     private int recovery;
     private long heardAtMicros;
     private long usedAtMicros;
@@ -142,9 +151,45 @@ public final class Link implements Network.Receiver {
         return openedAtMicros - madeAtMicros;
     }
 
-    /** When the member last changed its standing, and so dropped the slices that it held. */
-    public long changedAtMicros() {
+    /** The least that its handshake or any answer has taken, up to the first patience. */
+    long roundTripMicros() {
+        return roundTripMicros;
+    }
+
+    /** When the member last changed its standing. */
+    long changedAtMicros() {
         return changedAtMicros;
+    }
+
+    /** When the member last dropped the slices that it held. */
+    public long droppedAtMicros() {
+        return Math.max(changedAtMicros, forgotAtMicros);
+    }
+
+    /** False while it owes a pong, and in the turn in which it was left, since the route's users must see each change. */
+    boolean canTakeOver() {
+        return !isClosed && pongDueMicros > scheduler.now() && leftAtMicros < scheduler.now();
+    }
+
+    /** The route has moved to another member, which is sent whatever is unanswered. */
+    void onLeft() {
+        leftAtMicros = scheduler.now();
+        forgetSlices();
+    }
+
+    /** The ping ends a connection that has died unnoticed, which would otherwise be held for ever. */
+    private void forgetSlices() {
+        publishedAtMicros = Scheduler.NEVER;
+        forgotAtMicros = scheduler.now();
+        ping(route.delay.pongMicros());
+    }
+
+    /** Names the member in use. That ends the acknowledgements on this link, so {@link #check} does it if a hedge may be under way. */
+    void standBy() {
+        Link inUse = route.current();
+        if (inUse != null && publishedAtMicros == Scheduler.NEVER) {
+            send(new ToNode.StandBy(inUse.member));
+        }
     }
 
     /** Like {@link #changedAtMicros}, but not renewed soon after it has begun to catch up, or a liar could be about to settle for ever. */
@@ -182,6 +227,10 @@ public final class Link implements Network.Receiver {
 
     public void send(ToNode message) {
         usedAtMicros = scheduler.now();
+        if (message instanceof ToNode.Publish && !isClosed && !route.uses(this)) {
+            publishedAtMicros = scheduler.now();
+            check.setIn(RETRY_MICROS);
+        }
         if (standing == null) {
             unsent.add(message);
         } else if (!isClosed) {
@@ -232,6 +281,7 @@ public final class Link implements Network.Receiver {
             if (message instanceof ToClient.StandingIs news) {
                 if (standing == null) {
                     openedAtMicros = scheduler.now();
+                    roundTripMicros = Math.min(roundTripMicros, handshakeMicros());
                 } else if (standing != news.standing()) {
                     if (scheduler.now() - catchingUpAtMicros > TIMEOUT_MICROS) {
                         unsettledAtMicros = scheduler.now();
@@ -254,11 +304,18 @@ public final class Link implements Network.Receiver {
                 return;
             }
             InvalidProofException.check(standing != null, "it did not begin by stating its standing");
+            if (message instanceof ToClient.Missed missed) {
+                if (scheduler.now() - warnedAtMicros >= RETRY_MICROS && route.onMissed(this, missed.member())) {
+                    warnedAtMicros = scheduler.now();
+                }
+                return;
+            }
             Question question = message instanceof ToClient.Answer answer ? open.remove(answer.id()) : null;
             if (question == null) {
                 route.onMessage(this, message);
             } else {
                 answeredAtMicros = scheduler.now();
+                roundTripMicros = Math.min(roundTripMicros, answeredAtMicros - question.askedAtMicros);
                 askMore();
                 question.answer.accept(message);
             }
@@ -314,7 +371,7 @@ public final class Link implements Network.Receiver {
         }
     }
 
-    /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
+    /** Runs while the link is a side link or something is expected of it, so that an idle client has no timer. */
     private void check() {
         long allowedMicros = TIMEOUT_MICROS + (isReceiving() ? MEMORY_MICROS : 0);
         if (route.uses(this) && pongDueMicros != Scheduler.NEVER) {
@@ -331,11 +388,21 @@ public final class Link implements Network.Receiver {
         } else if (!open.isEmpty() && longestWaitMicros() > allowedMicros) {
             onTimedOut();
             fail(Reason.SLOW, "it left a question unanswered");
-        } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.uses(this)) {
+        } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !isHeld()) {
             close();
-        } else if (!route.uses(this) || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {
+        } else if (publishedAtMicros != Scheduler.NEVER && route.standbys.links().contains(this)) {
+            if (scheduler.now() - publishedAtMicros > TIMEOUT_MICROS) {
+                forgetSlices();
+                standBy();
+            }
+            check.setIn(RETRY_MICROS);
+        } else if (standing == null || !isHeld() || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {
             check.setIn(RETRY_MICROS);
         }
+    }
+
+    private boolean isHeld() {
+        return route.uses(this) || route.standbys.links().contains(this);
     }
 
     private void onTimedOut() {

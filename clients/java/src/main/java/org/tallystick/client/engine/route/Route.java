@@ -2,6 +2,7 @@ package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
@@ -22,6 +23,7 @@ import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -32,7 +34,8 @@ import org.tallystick.ledger.wire.ToNode;
  *
  * <p>A member that seems to be well is left only for one that has beaten it with a proof, or for the client's own. One that has
  * closed, lied or said that it cannot help is left for the first standby that says it can. Until then it stays in use, so when
- * all members are equally bad, the client keeps the connection that it has.
+ * all members are equally bad, the client keeps the connection that it has. One that a standby misses keeps the client by
+ * answering a ping.
  */
 public final class Route {
     private record Suspicion(Object accuser, Reason reason, String detail) {
@@ -47,6 +50,9 @@ public final class Route {
     }
 
     private static final int PATIENCE_PER_HANDSHAKE = 4;
+
+    /** With more than this in flight, a ping may still be waiting behind it on the client's own line. */
+    private static final int SHORT_QUEUE_BYTES = 64 * Limits.KIB;
 
     public final int group;
     public final MemberSet members;
@@ -119,6 +125,10 @@ public final class Route {
         withdraw(user);
     }
 
+    boolean hasUsers() {
+        return !users.isEmpty();
+    }
+
     boolean isWaitedOn() {
         for (RouteUser user : users) {
             if (user.isWaiting()) {
@@ -135,6 +145,7 @@ public final class Route {
     /** Call whenever a user has work. A client that has none neither looks for a member nor goes home. Nor does it go home
      * during an overload, as that takes a handshake. */
     public void wake() {
+        standbys.fillLater();
         if (isUnsatisfied()) {
             search();
         } else if (current != null
@@ -289,7 +300,7 @@ public final class Route {
         }
     }
 
-    private boolean isUnsatisfied() {
+    boolean isUnsatisfied() {
         return writer() == null || suspicion != null;
     }
 
@@ -297,13 +308,16 @@ public final class Route {
     private void search() {
         if (isUnsatisfied() && isWaitedOn()) {
             standbys.links().stream()
-                    .filter(this::wouldPrefer)
+                    .filter(link -> link.canTakeOver() && wouldPrefer(link))
                     // The one last heard from, since another may have frozen.
                     .max(Comparator.comparing((Link link) -> link.standing() == Standing.CURRENT)
                             .thenComparingLong(Link::heardAtMicros))
                     .ifPresent(this::replaceWith);
         }
         if (isUnsatisfied() && isWaitedOn()) {
+            if (standbys.links().stream().anyMatch(this::isAboutToBePreferred)) {
+                return;
+            }
             Link recruited = standbys.recruit();
             boolean isOpenAlready = recruited != null && recruited.standing() != null;
             long waitMicros = standbys.waitMicros();
@@ -311,6 +325,11 @@ public final class Route {
         } else {
             search.cancel();
         }
+    }
+
+    /** True if it only has to wait for the members to settle. The search is set for then, and a handshake would gain nothing. */
+    private boolean isAboutToBePreferred(Link standby) {
+        return standby.standing() == Standing.CURRENT && standby.canTakeOver() && !ranking.isLiar(standby.member);
     }
 
     private boolean wouldPrefer(Link link) {
@@ -322,6 +341,10 @@ public final class Route {
         long changedAtMicros = Math.max(
                 link.changedAtMicros(), offered == Standing.CURRENT ? Long.MIN_VALUE : current.unsettledAtMicros());
         long settlingMicros = changedAtMicros + PATIENCE_MICROS - scheduler.now();
+        if (current.standing() == Standing.CUT_OFF && link.openedAtMicros() < current.unsettledAtMicros()) {
+            // When a split begins, the standbys find out within a heartbeat or two that they are cut off as well.
+            settlingMicros = Math.max(settlingMicros, current.unsettledAtMicros() + 2 * QUIET_MICROS - scheduler.now());
+        }
         if (settlingMicros > 0) {
             search.setIn(settlingMicros);
             return false;
@@ -336,10 +359,10 @@ public final class Route {
         if (current == null) {
             // Before any other sample, a slow handshake shows that members are far away or busy.
             delay.backOffTo(PATIENCE_PER_HANDSHAKE * link.handshakeMicros());
-            adopt(link);
+            adopt(link, false);
         } else if (suspicion != null && suspicion.reason == Reason.LYING && !ranking.isLiar(current.member)) {
             // A liar that was a last resort has lost its seat since, and the blame would fall on its successor.
-            adopt(link);
+            adopt(link, false);
         } else if (suspicion != null) {
             moveTo(link, suspicion.reason, suspicion.detail);
         } else if (current.standing() == Standing.CUT_OFF) {
@@ -361,22 +384,68 @@ public final class Route {
 
     /** Leaves the member in use, for the reason given, in favour of a link that has answered. */
     public void moveTo(Link winner, Reason reason, String detail) {
-        if (current != null && !uses(winner) && !winner.isClosed()) {
+        if (current != null && !uses(winner) && winner.canTakeOver()) {
             moves++;
             blame(current.member, reason, detail, true);
-            adopt(winner);
+            adopt(winner, mayStandBy(reason) && !isLineBusy(current));
         }
     }
 
-    private void adopt(Link link) {
-        if (current != null) {
-            current.close();
+    /** A member that answered and yet did not serve the client would be no help as a standby either. */
+    private static boolean mayStandBy(Reason leftFor) {
+        return switch (leftFor) {
+            case FROZEN, CATCHING_UP, CUT_OFF, RETURNING_HOME -> true;
+            case DOWN, STOPPING, SLOW, STALE, CANNOT_SERVE, DISK_FULL, LYING -> false;
+        };
+    }
+
+    private boolean isLineBusy(Link inUse) {
+        return inUse.isReceiving() || bytesInFlight() > SHORT_QUEUE_BYTES;
+    }
+
+    /**
+     * A standby's word that it misses a member. If that is the one in use, it is pinged, and left if nothing comes from it. So a
+     * false notice costs a ping. Returns false if the notice was of no concern.
+     */
+    boolean onMissed(Link standby, int member) {
+        Link doubted = current;
+        if (doubted == null || doubted.member != member || !standbys.links().contains(standby) || isLineBusy(doubted)) {
+            return false;
         }
+        doubted.ping(delay.pongMicros());
+        long dueMicros = doubted.pongDueMicros();
+        scheduler
+                .alarm(() -> leaveIfStillSilent(doubted, dueMicros, standby))
+                .setIn(0);
+        return true;
+    }
+
+    private void leaveIfStillSilent(Link doubted, long dueMicros, Link standby) {
+        if (!uses(doubted) || doubted.pongDueMicros() != dueMicros || doubted.isReceiving()) {
+            return;
+        }
+        long leftMicros = untilSilentMicros(doubted) + 2 * doubted.roundTripMicros();
+        if (leftMicros > 0) {
+            // The client may find that it was paused itself meanwhile.
+            scheduler.alarm(() -> leaveIfStillSilent(doubted, dueMicros, standby)).setIn(leftMicros);
+        } else if (standby.standing() == Standing.CURRENT) {
+            moveTo(standby, Reason.FROZEN, trusted.memberName(standby.member) + " missed it, and it did not answer a ping");
+        }
+    }
+
+    private void adopt(Link link, boolean keepsTheLast) {
+        Link last = current;
         for (Link loser : standbys.unopened()) {
             blame(loser.member, Reason.FROZEN, "it did not answer the connection in time", false);
             loser.close();
         }
         current = link;
+        if (last != null && keepsTheLast) {
+            standbys.keep(last);
+        } else if (last != null) {
+            last.close();
+        }
+        standbys.onMoved();
         adoptedAtMicros = scheduler.now();
         suspicion = ranking.isLiar(link.member) && !members.isHomeOnly()
                 ? new Suspicion(this, Reason.LYING, "it lied earlier, and was only a last resort")
@@ -444,6 +513,8 @@ public final class Route {
         }
         if (uses(link)) {
             dropCurrent();
+        } else if (link.standing() != null) {
+            standbys.fillLater();
         }
         if (isUnsatisfied()) {
             // All of a member's clients lose it at the same moment.

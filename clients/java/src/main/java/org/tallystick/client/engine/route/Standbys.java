@@ -3,9 +3,11 @@ package org.tallystick.client.engine.route;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.STANDBY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
@@ -14,9 +16,9 @@ import org.tallystick.ledger.wire.Standing;
 /**
  * A route's links to second members, at most f of them, and the pace at which it makes new ones.
  *
- * <p>If the group can work at all, one of any f + 1 members is well. So the first standbys come quickly, and they are kept:
- * one that is catching up says when it is done, which no polling could find out as soon. Beyond f the trouble is probably
- * everywhere, and one makes way for the next member ever more slowly.
+ * <p>If the group can work at all, one of any f + 1 members is well. So f standbys are opened while all is calm, and held, and a
+ * failover needs no handshake. One that is catching up says when it is done, which no polling could find out as soon. Beyond f the
+ * trouble is probably everywhere, and one makes way for the next member ever more slowly.
  */
 public final class Standbys {
     /** Enough for the shortest pause to reach the longest. */
@@ -24,6 +26,7 @@ public final class Standbys {
 
     private final Scheduler scheduler;
     private final Route route;
+    private final Scheduler.Alarm fill;
 
     /** In the order in which they are tried. */
     private final List<Link> links = new ArrayList<>(1);
@@ -38,6 +41,7 @@ public final class Standbys {
     Standbys(Scheduler scheduler, Route route) {
         this.scheduler = scheduler;
         this.route = route;
+        this.fill = scheduler.alarm(this::fill);
     }
 
     /** Those that are open or being opened. */
@@ -48,15 +52,71 @@ public final class Standbys {
 
     /** Whether there are f, none of which has said that it is out of step. */
     public boolean areEnough() {
-        return isFull() && links.stream().allMatch(Standbys::isHopeful);
+        return isFull() && links.stream().allMatch(Standbys::isInStep);
     }
 
     private boolean isFull() {
         return links().size() >= route.members.maxFaulty() + (route.current() == null ? 1 : 0);
     }
 
-    private static boolean isHopeful(Link link) {
+    private static boolean isInStep(Link link) {
         return link.standing() == null || link.standing() == Standing.CURRENT;
+    }
+
+    private static boolean isHopeful(Link link) {
+        return isInStep(link) && link.canTakeOver();
+    }
+
+    /** The clients of one member all start, or lose it, at the same moment. So each waits for a time of its own. */
+    void fillLater() {
+        if (!fill.isSet() && route.current() != null && !isFull()) {
+            fill.setIn(STANDBY_MICROS + scheduler.random().nextLong(STANDBY_MICROS));
+        }
+    }
+
+    /** Side links that are open cost nothing more. A handshake would feed an overload, so it waits for the end of that. */
+    private void fill() {
+        if (route.isUnsatisfied() || !route.hasUsers()) {
+            return;
+        }
+        boolean isCalm = route.delay.isCalm() && route.delay.ownDelayMicros() < PATIENCE_MICROS;
+        List<Integer> candidates = route.ranking
+                .inTurn()
+                .filter(member -> isCandidate(member) && route.ranking.isClean(member))
+                .sorted(Comparator.comparing(member -> route.existingLink(member) == null))
+                .toList();
+        for (int member : candidates) {
+            if (!isFull() && (isCalm || route.existingLink(member) != null)) {
+                add(member);
+            }
+        }
+        if (!isCalm) {
+            fillLater();
+        }
+    }
+
+    private Link add(int member) {
+        route.ranking.onTried(member);
+        Link link = route.linkTo(member);
+        links.add(link);
+        link.standBy();
+        return link;
+    }
+
+    /** The member that was in use stays as the last standby if there is room, so that going back needs no handshake. */
+    void keep(Link left) {
+        if (isFull()) {
+            left.close();
+        } else {
+            left.onLeft();
+            links.add(left);
+        }
+    }
+
+    void onMoved() {
+        links().forEach(Link::standBy);
+        fill.cancel();
+        fillLater();
     }
 
     /** A standby to hedge with, and if possible not the one that has failed to help. It connects if need be, and if it may. */
@@ -100,13 +160,10 @@ public final class Standbys {
                     links.stream().filter(link -> !isHopeful(link)).findFirst().orElse(links.get(0));
             dismissed.close();
         }
-        route.ranking.onTried(member);
         fruitless = Math.min(fruitless + 1, MAX_DOUBLINGS);
         connectedAtMicros = scheduler.now();
         jitter = 1 + scheduler.random().nextDouble() / 2;
-        Link link = route.linkTo(member);
-        links.add(link);
-        return link;
+        return add(member);
     }
 
     /** How long until it may connect again. */

@@ -32,6 +32,9 @@ public final class ClientTimings {
     /** The same for what is costly to refuse or to answer: a busy node's slices, and questions that go to every member. A batch this old is history. */
     public static final long SLOW_RETRY_MICROS = 2 * SECONDS;
 
+    /** A lacking standby is opened after once to twice this, at random, when the start or the failover is over. */
+    public static final long STANDBY_MICROS = 3 * SECONDS;
+
     /** The patience grows to this while hedges do not help. It bounds how long a client bears one slow member in an overload. */
     public static final long MAX_PATIENCE_MICROS = 4 * SECONDS;
 

@@ -125,12 +125,12 @@ class PublishingTest {
     }
 
     @Test
-    void anIdlePublisherHasOneConnectionAndNoTimer() {
+    void anIdlePublisherHasItsMemberTwoStandbysAndNoTimer() {
         exchange.await(publisher.send(text("a")));
         exchange.runFor(20_000);
 
         assertThat(app.wakeAtMicros).isEqualTo(ClientEngine.NEVER);
-        assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+        assertThat(exchange.connectionsAccepted()).isEqualTo(3);
     }
 
     @Test

@@ -27,7 +27,10 @@ class StoppingMemberTest {
         App app = exchange.app();
         PublisherEngine publisher = app.publisher();
         exchange.await(publisher.send(text("first")));
+        // It could get no standbys, so it has to wait for a handshake.
+        exchange.nodes.stream().skip(1).forEach(node -> node.isDown = true);
         exchange.runFor(10_000);
+        exchange.nodes.forEach(node -> node.isDown = false);
         exchange.nodes.forEach(node -> node.handshakeHops = 400);
         exchange.isOrdering = false;
         var underWay = publisher.send(text("second"));

@@ -1,0 +1,119 @@
+package org.tallystick.client.engine.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+import static org.tallystick.client.engine.ScriptedExchange.HOME;
+import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
+import static org.tallystick.client.engine.ScriptedExchange.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** A client that has published once, and has had time to open its standbys. The times are simulated. */
+class HeldStandbysTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final App app = exchange.app();
+    private final PublisherEngine publisher = app.publisher();
+
+    HeldStandbysTest() {
+        publish();
+        assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+        exchange.runFor(30_000);
+    }
+
+    private long publish() {
+        return exchange.runUntil(publisher.send(text("trade"))::isDone);
+    }
+
+    private List<ScriptedNode> standbys() {
+        return exchange.nodes.stream().skip(1).filter(node -> !node.sessions.isEmpty()).toList();
+    }
+
+    private void freezeHome() {
+        exchange.home().isFrozen = true;
+        exchange.nodes.forEach(node -> node.misses(HOME));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anIdleClientLeavesAFrozenHomeWithoutAHandshakeThoughAStandbyIsFrozenToo(int frozen) {
+        standbys().get(frozen).isFrozen = true;
+        freezeHome();
+        exchange.runFor(110);
+
+        assertThat(app.reasons()).containsExactly("0 FROZEN");
+        assertThat(publish()).isLessThan(5);
+        assertThat(exchange.connectionsAccepted()).isEqualTo(3);
+    }
+
+    @Test
+    void falseNoticesCostOnePingASecond() {
+        var heard = new ArrayList<ToNode>();
+        exchange.home().hears = message -> heard.add(message) ? message : null;
+        for (int i = 0; i < 500; i++) {
+            standbys().get(0).misses(HOME);
+            exchange.runFor(10);
+        }
+
+        assertThat(heard).hasSize(5).allMatch(ToNode.Ping.class::isInstance);
+        assertThat(app.changes).isEmpty();
+    }
+
+    @Test
+    void goingHomeNeedsNoHandshakeAndASubscriberGetsEachMessageOnce() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(30_000);
+        int connections = exchange.connectionsAccepted();
+        freezeHome();
+        exchange.write(FIRST_ID, "away");
+        exchange.runFor(3_000);
+        assertThat(app.member).isNotEqualTo(HOME);
+
+        exchange.home().thaws();
+        exchange.runUntil(() -> app.member == HOME);
+        exchange.runFor(10);
+        var said = new ArrayList<ToClient>();
+        standbys().forEach(node -> node.says = message -> said.add(message) ? message : null);
+        exchange.write(FIRST_ID, "back");
+        exchange.runFor(30_000);
+
+        assertThat(app.texts()).containsExactly("trade", "away", "back");
+        assertThat(said).noneMatch(ToClient.Deliver.class::isInstance);
+        assertThat(exchange.connectionsAccepted()).isEqualTo(connections);
+    }
+
+    @Test
+    void aLostStandbyIsReplacedButNotAtOnce() {
+        standbys().get(0).crashes();
+        exchange.runFor(2_900);
+        assertThat(standbys()).hasSize(1);
+
+        exchange.runFor(3_200);
+        assertThat(standbys()).hasSize(2);
+    }
+
+    @Test
+    void aStandbyStopsAcknowledgingSoonAfterAHedge() {
+        exchange.orderingMillis = partition -> 900;
+        publish();
+        assertThat(standbys()).anyMatch(node -> !node.received.isEmpty());
+        exchange.orderingMillis = partition -> 0;
+        exchange.runFor(12_000);
+        var said = new ArrayList<ToClient>();
+        standbys().forEach(node -> node.says = message -> said.add(message) ? message : null);
+        publish();
+
+        assertThat(standbys()).hasSize(2);
+        assertThat(said).isEmpty();
+    }
+}
