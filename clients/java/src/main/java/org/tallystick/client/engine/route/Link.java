@@ -390,7 +390,8 @@ public final class Link implements Network.Receiver {
             fail(Reason.SLOW, "it left a question unanswered");
         } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !isHeld()) {
             close();
-        } else if (publishedAtMicros != Scheduler.NEVER && route.standbys.links().contains(this)) {
+        } else if (publishedAtMicros != Scheduler.NEVER
+                && route.standbys.links().contains(this)) {
             if (scheduler.now() - publishedAtMicros > TIMEOUT_MICROS) {
                 forgetSlices();
                 standBy();

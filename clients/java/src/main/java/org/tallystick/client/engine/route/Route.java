@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.Arrays;
 import java.util.Comparator;
@@ -51,6 +52,9 @@ public final class Route {
 
     private static final int PATIENCE_PER_HANDSHAKE = 4;
 
+    /** When a split begins, the standbys find out within this time that they are cut off as well. */
+    private static final long SPLIT_MICROS = 2 * QUIET_MICROS;
+
     /** With more than this in flight, a ping may still be waiting behind it on the client's own line. */
     private static final int SHORT_QUEUE_BYTES = 64 * Limits.KIB;
 
@@ -74,6 +78,7 @@ public final class Route {
     private @Nullable Link current;
     private @Nullable Suspicion suspicion;
     private long adoptedAtMicros;
+    private long cutOffAtMicros = Long.MIN_VALUE / 2;
     private long hedges;
     private long moves;
     private boolean isAbandoned;
@@ -306,6 +311,11 @@ public final class Route {
 
     /** While the member in use is of no use, takes a standby that is, or else connects to one more. */
     private void search() {
+        long leftMicros = cutOffAtMicros + SPLIT_MICROS - scheduler.now();
+        if (leftMicros > 0 && current != null && current.standing() == Standing.CUT_OFF) {
+            search.setIn(leftMicros);
+            return;
+        }
         if (isUnsatisfied() && isWaitedOn()) {
             standbys.links().stream()
                     .filter(link -> link.canTakeOver() && wouldPrefer(link))
@@ -315,9 +325,6 @@ public final class Route {
                     .ifPresent(this::replaceWith);
         }
         if (isUnsatisfied() && isWaitedOn()) {
-            if (standbys.links().stream().anyMatch(this::isAboutToBePreferred)) {
-                return;
-            }
             Link recruited = standbys.recruit();
             boolean isOpenAlready = recruited != null && recruited.standing() != null;
             long waitMicros = standbys.waitMicros();
@@ -325,11 +332,6 @@ public final class Route {
         } else {
             search.cancel();
         }
-    }
-
-    /** True if it only has to wait for the members to settle. The search is set for then, and a handshake would gain nothing. */
-    private boolean isAboutToBePreferred(Link standby) {
-        return standby.standing() == Standing.CURRENT && standby.canTakeOver() && !ranking.isLiar(standby.member);
     }
 
     private boolean wouldPrefer(Link link) {
@@ -341,10 +343,6 @@ public final class Route {
         long changedAtMicros = Math.max(
                 link.changedAtMicros(), offered == Standing.CURRENT ? Long.MIN_VALUE : current.unsettledAtMicros());
         long settlingMicros = changedAtMicros + PATIENCE_MICROS - scheduler.now();
-        if (current.standing() == Standing.CUT_OFF && link.openedAtMicros() < current.unsettledAtMicros()) {
-            // When a split begins, the standbys find out within a heartbeat or two that they are cut off as well.
-            settlingMicros = Math.max(settlingMicros, current.unsettledAtMicros() + 2 * QUIET_MICROS - scheduler.now());
-        }
         if (settlingMicros > 0) {
             search.setIn(settlingMicros);
             return false;
@@ -414,9 +412,7 @@ public final class Route {
         }
         doubted.ping(delay.pongMicros());
         long dueMicros = doubted.pongDueMicros();
-        scheduler
-                .alarm(() -> leaveIfStillSilent(doubted, dueMicros, standby))
-                .setIn(0);
+        scheduler.alarm(() -> leaveIfStillSilent(doubted, dueMicros, standby)).setIn(0);
         return true;
     }
 
@@ -427,9 +423,14 @@ public final class Route {
         long leftMicros = untilSilentMicros(doubted) + 2 * doubted.roundTripMicros();
         if (leftMicros > 0) {
             // The client may find that it was paused itself meanwhile.
-            scheduler.alarm(() -> leaveIfStillSilent(doubted, dueMicros, standby)).setIn(leftMicros);
+            scheduler
+                    .alarm(() -> leaveIfStillSilent(doubted, dueMicros, standby))
+                    .setIn(leftMicros);
         } else if (standby.standing() == Standing.CURRENT) {
-            moveTo(standby, Reason.FROZEN, trusted.memberName(standby.member) + " missed it, and it did not answer a ping");
+            moveTo(
+                    standby,
+                    Reason.FROZEN,
+                    trusted.memberName(standby.member) + " missed it, and it did not answer a ping");
         }
     }
 
@@ -469,6 +470,12 @@ public final class Route {
         Standing standing = Objects.requireNonNull(link.standing());
         if (uses(link)) {
             scheduler.later(() -> routes.listener.onUsing(group, link.member, standing));
+            // Only now and then, or a liar could keep its clients by saying so again and again.
+            if (standing == Standing.CUT_OFF
+                    && standbys.areEnough()
+                    && scheduler.now() - cutOffAtMicros > TIMEOUT_MICROS) {
+                cutOffAtMicros = scheduler.now();
+            }
             announce.request();
         }
         search();

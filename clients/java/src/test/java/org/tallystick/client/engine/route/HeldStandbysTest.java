@@ -36,7 +36,10 @@ class HeldStandbysTest {
     }
 
     private List<ScriptedNode> standbys() {
-        return exchange.nodes.stream().skip(1).filter(node -> !node.sessions.isEmpty()).toList();
+        return exchange.nodes.stream()
+                .skip(1)
+                .filter(node -> !node.sessions.isEmpty())
+                .toList();
     }
 
     private void freezeHome() {
