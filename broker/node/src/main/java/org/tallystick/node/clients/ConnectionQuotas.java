@@ -12,7 +12,8 @@ import org.tallystick.node.work.Meters;
 
 /**
  * Shares out a node's client connections (P9). A member can invent any number of apps, so those of all the liars together get only
- * half. One credential gets only a quarter of its member's share, so that a stolen one cannot lock its member out. Thread-safe.
+ * half. One credential gets only a quarter of its member's share, so that a stolen one cannot lock its member out.
+ * Other members' apps hold standbys here, and leave a quarter to the node's own in any case. Thread-safe.
  */
 final class ConnectionQuotas {
     /** For each member's authority, and as many again for its revoked apps. They come on top of the node's limit. */
@@ -44,11 +45,13 @@ final class ConnectionQuotas {
         }
     }
 
+    private final int self;
     private final int maxClients;
     private final Share[][] shares;
     private int openForApps;
 
     ConnectionQuotas(Seat seat, int maxClients, MeterRegistry meters) {
+        this.self = seat.member();
         this.maxClients = maxClients;
         shares = new Share[Kind.values().length][seat.size()];
         for (int member = 0; member < seat.size(); member++) {
@@ -81,6 +84,10 @@ final class ConnectionQuotas {
         int perCredential = Math.max(MIN_PER_CREDENTIAL, share.limit / CREDENTIALS_PER_SHARE);
         if (kind == Kind.APPS && openForApps >= maxClients) {
             return full(maxClients, "");
+        }
+        int maxGuests = maxClients - maxClients / CREDENTIALS_PER_SHARE;
+        if (kind == Kind.APPS && app.member() != self && openForApps - shares[kind.ordinal()][self].open >= maxGuests) {
+            return full(maxGuests, " for the apps of all other members");
         }
         if (share.open >= share.limit) {
             return full(
