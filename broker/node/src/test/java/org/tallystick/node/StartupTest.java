@@ -187,6 +187,24 @@ class StartupTest {
     }
 
     @Test
+    void theStandbysOfAllOtherMembersLeaveRoomForTheNodesOwnApps() throws IOException {
+        configure("\"maxClients\": 8");
+        exchange.node(0).start();
+        exchange.await(0, "reachable", _ -> true);
+
+        List<RawLink> held = Stream.of(1, 2, 3)
+                .map(issuer -> new TestApp(files, issuer))
+                .flatMap(guest -> Stream.generate(() -> guest.connect(0)).limit(4))
+                .filter(link -> link.trySend(new ToNode.Ping(1)))
+                .toList();
+
+        assertThat(held).hasSize(6);
+        RawLink own = new TestApp(files, 0).connect(0);
+        own.send(new ToNode.Ping(1));
+        own.await(ToClient.Pong.class);
+    }
+
+    @Test
     void aPausedNodeDiesWithAParentThatIsKilled() throws Exception {
         Process parent = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

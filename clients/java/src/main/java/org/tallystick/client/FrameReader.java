@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -197,7 +198,9 @@ final class FrameReader implements ConnectionHandler {
     public void onClose(Connection connection, TransportException cause) {
         // The text may quote the node, and ends up on a terminal.
         String reason = String.valueOf(cause.getMessage()).replaceAll("\\p{C}", "?");
-        join(connection, 0).input = engine -> engine.onClosed(reason);
+        join(connection, 0).input = cause.getCause() instanceof ConnectException
+                ? engine -> engine.onRefused(reason)
+                : engine -> engine.onClosed(reason);
         onFramesRead(connection);
     }
 }

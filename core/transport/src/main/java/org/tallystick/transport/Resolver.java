@@ -2,9 +2,14 @@ package org.tallystick.transport;
 
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,9 +27,10 @@ import org.tallystick.ledger.roster.Address;
  * its own name servers, so no host's lookup ever waits behind another's: each has at most one, on a thread of its own.
  *
  * <p>A host whose lookup fails or is slow keeps its last address. That is safe, since only the handshake says who is there.
+ * Of a name's several addresses it uses the first that accepts a connection, until a connection to that one fails.
  */
 final class Resolver {
-    static final Resolver SYSTEM = new Resolver(host -> new InetSocketAddress(host, 0).getAddress());
+    static final Resolver SYSTEM = new Resolver(Resolver::addressesOf);
 
     private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
@@ -34,14 +40,32 @@ final class Resolver {
     /** It bounds how many callers pile up behind a lookup that never ends. */
     private static final long NEW_HOST_WAIT_MICROS = TimeUnit.SECONDS.toMicros(60);
 
-    private final Function<String, @Nullable InetAddress> lookUp;
+    private static final int PROBE_MILLIS = 1000;
+
+    private final Function<String, List<InetAddress>> lookUp;
 
     /** Only the hosts of rosters come here. */
-    private final Map<String, Host> hosts = new ConcurrentHashMap<>();
+    private final Map<Address, Host> hosts = new ConcurrentHashMap<>();
 
-    /** @param lookUp it blocks, and gives null for an unknown host */
-    Resolver(Function<String, @Nullable InetAddress> lookUp) {
+    /** @param lookUp it blocks, and gives nothing for an unknown host */
+    Resolver(Function<String, List<InetAddress>> lookUp) {
         this.lookUp = lookUp;
+    }
+
+    private static List<InetAddress> addressesOf(String host) {
+        try {
+            return List.of(InetAddress.getAllByName(host));
+        } catch (UnknownHostException e) {
+            return List.of();
+        }
+    }
+
+    /** Connecting to what {@link #resolve} gave has failed. */
+    void onFailed(Address address) {
+        Host host = hosts.get(address);
+        if (host != null) {
+            host.hasFailed = true;
+        }
     }
 
     /** Called on the loop, as is {@code next}. An unknown host gives an unresolved address, to which connecting fails. */
@@ -50,7 +74,7 @@ final class Resolver {
             next.accept(new InetSocketAddress(address.host(), address.port()));
             return;
         }
-        Host host = hosts.computeIfAbsent(address.host(), Host::new);
+        Host host = hosts.computeIfAbsent(address, Host::new);
         var over = new CompletableFuture<Boolean>();
         Future<?> timer = loop.schedule(
                 () -> over.complete(true), host.last == null ? NEW_HOST_WAIT_MICROS : KNOWN_HOST_WAIT_MICROS);
@@ -68,13 +92,14 @@ final class Resolver {
     }
 
     private final class Host {
-        private final String name;
+        private final Address address;
         private final ArrayDeque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
         private boolean isLookingUp;
         private volatile @Nullable InetAddress last;
+        private volatile boolean hasFailed;
 
-        Host(String name) {
-            this.name = name;
+        Host(Address address) {
+            this.address = address;
         }
 
         synchronized void await(CompletableFuture<Boolean> over) {
@@ -91,9 +116,30 @@ final class Resolver {
         private void lookUp() {
             InetAddress found = null;
             try {
-                found = lookUp.apply(name);
+                found = choose(lookUp.apply(address.host()));
             } finally {
                 finish(found);
+            }
+        }
+
+        private @Nullable InetAddress choose(List<InetAddress> all) {
+            InetAddress known = last;
+            if (known != null && !hasFailed && all.contains(known)) {
+                return known;
+            }
+            hasFailed = false;
+            return all.stream()
+                    .filter(candidate -> all.size() > 1 && accepts(candidate))
+                    .findFirst()
+                    .orElse(all.isEmpty() ? null : all.get(0));
+        }
+
+        private boolean accepts(InetAddress candidate) {
+            try (var socket = new Socket(Proxy.NO_PROXY)) {
+                socket.connect(new InetSocketAddress(candidate, address.port()), PROBE_MILLIS);
+                return true;
+            } catch (IOException e) {
+                return false;
             }
         }
 

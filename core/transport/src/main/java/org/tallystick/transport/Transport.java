@@ -170,6 +170,7 @@ public final class Transport implements AutoCloseable {
                     loop,
                     resolved -> channel.connect(resolved).addListener(attempt -> {
                         if (!attempt.isSuccess()) {
+                            Resolver.SYSTEM.onFailed(address);
                             connection.fail(unreachable(address, attempt.cause()));
                         }
                     }));

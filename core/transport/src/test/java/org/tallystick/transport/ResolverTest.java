@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,7 @@ class ResolverTest {
 
     @Test
     void silentHostsHaveOneLookupEachAndHoldUpNoOther() throws Exception {
-        var resolver = new Resolver(host -> host.equals("up.test") ? HOME : silent());
+        var resolver = new Resolver(host -> host.equals("up.test") ? List.of(HOME) : silent());
         for (int attempt = 0; attempt < 100; attempt++) {
             var unused = ask(resolver, "gone-" + attempt % 10 + ".test");
         }
@@ -42,8 +44,8 @@ class ResolverTest {
     void aHostKeepsItsLastAddressWhenItsLookupsFailAndWhenTheyHang() throws Exception {
         var turn = new AtomicInteger();
         var resolver = new Resolver(host -> switch (turn.getAndIncrement()) {
-            case 0, 2 -> null;
-            case 1 -> HOME;
+            case 0, 2 -> List.of();
+            case 1 -> List.of(HOME);
             default -> silent();
         });
 
@@ -53,10 +55,25 @@ class ResolverTest {
         }
     }
 
-    private @Nullable InetAddress silent() {
+    @Test
+    void everyAddressOfANameIsTriedAndAgainOnceTheChosenOneFails() throws Exception {
+        InetAddress deaf = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+        var resolver = new Resolver(host -> List.of(deaf, HOME));
+        Address address;
+        try (var server = new ServerSocket(0, 8, HOME)) {
+            address = new Address("member.test", server.getLocalPort());
+            assertThat(ask(resolver, address).join().getAddress()).isEqualTo(HOME);
+        }
+        assertThat(ask(resolver, address).join().getAddress()).isEqualTo(HOME);
+
+        resolver.onFailed(address);
+        assertThat(ask(resolver, address).join().getAddress()).isEqualTo(deaf);
+    }
+
+    private List<InetAddress> silent() {
         lookups.incrementAndGet();
         silence.acquireUninterruptibly();
-        return null;
+        return List.of();
     }
 
     private @Nullable InetAddress addressOf(Resolver resolver, String host) throws Exception {
@@ -64,9 +81,13 @@ class ResolverTest {
     }
 
     private CompletableFuture<InetSocketAddress> ask(Resolver resolver, String host) {
+        return ask(resolver, new Address(host, 7100));
+    }
+
+    private CompletableFuture<InetSocketAddress> ask(Resolver resolver, Address address) {
         var answer = new CompletableFuture<InetSocketAddress>();
         Loop loop = transport.nextLoop();
-        loop.execute(() -> resolver.resolve(new Address(host, 7100), loop, answer::complete));
+        loop.execute(() -> resolver.resolve(address, loop, answer::complete));
         return answer;
     }
 }

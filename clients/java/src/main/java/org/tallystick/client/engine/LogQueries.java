@@ -397,10 +397,10 @@ public final class LogQueries {
                         + ". `tally topic list` shows its readers, and `tally propose access` changes them.");
     }
 
-    private static ClientException tooFew(Place place) {
+    private ClientException tooFew(Place place) {
         return new ClientException(
                 Failure.UNAVAILABLE,
-                "Too few members answered to be sure of what " + place.name()
-                        + " holds. Check their status, then try again.");
+                "Too few members answered to be sure of what " + place.name() + " holds. "
+                        + routes.main(place.group()).adviceWithoutAQuorum());
     }
 }

@@ -45,6 +45,7 @@ public final class ScriptedNode {
     public boolean hasRecoverySignatures = true;
     public boolean isFrozen;
     public int connectionsAccepted;
+    public int connectionsRefused;
     public int fetches;
     public int handshakeHops;
 
@@ -106,7 +107,8 @@ public final class ScriptedNode {
     Network.Connection accept(Consumer<Consumer<Network.Receiver>> toClient) {
         var session = new Session(toClient);
         if (isDown) {
-            session.breaks();
+            connectionsRefused++;
+            toClient.accept(receiver -> receiver.onRefused("connection refused"));
         } else {
             connectionsAccepted++;
             sessions.add(session);
@@ -167,7 +169,7 @@ public final class ScriptedNode {
 
         void breaks() {
             sessions.remove(this);
-            toClient.accept(receiver -> receiver.onClosed("connection refused"));
+            toClient.accept(receiver -> receiver.onClosed("connection reset"));
         }
 
         public void say(ToClient truth) {

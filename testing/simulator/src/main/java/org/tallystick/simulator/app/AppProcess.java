@@ -162,6 +162,11 @@ public final class AppProcess {
                     public void onClosed(String reason) {
                         use(_ -> receiver.onClosed(reason));
                     }
+
+                    @Override
+                    public void onRefused(String reason) {
+                        use(_ -> receiver.onRefused(reason));
+                    }
                 });
         connections.removeIf(SimulatedConnection::isClosed);
         connections.add(connection);

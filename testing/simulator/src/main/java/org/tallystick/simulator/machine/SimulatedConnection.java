@@ -63,7 +63,7 @@ public final class SimulatedConnection implements Connection {
                         .toList());
         node = machine.isHiddenFromApps() ? null : machine.process();
         if (node == null) {
-            down(() -> breakWith("connection refused"));
+            down(this::refuse);
         } else {
             up(() -> session = node.accept(app, this, new NodeEnd()));
         }
@@ -148,6 +148,13 @@ public final class SimulatedConnection implements Connection {
 
     public boolean isClosed() {
         return isClosed;
+    }
+
+    private void refuse() {
+        if (!isClosed) {
+            close();
+            receiver.onRefused("connection refused");
+        }
     }
 
     public void breakWith(String reason) {

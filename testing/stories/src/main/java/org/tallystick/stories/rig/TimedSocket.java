@@ -38,7 +38,7 @@ final class TimedSocket implements Network.Connection {
         down = new Pipe(rig.world, client.processor, client.thread);
         nodeEnd = machine.node().map(NodeEnd::new).orElse(null);
         if (nodeEnd == null) {
-            hangUp();
+            end(() -> receiver.onRefused("connection refused"));
         } else {
             nodeEnd.node.onConnecting(this);
             nodeEnd.up.stop();
@@ -76,10 +76,14 @@ final class TimedSocket implements Network.Connection {
 
     /** The node's end has closed, and the app is told after what is on its way. */
     void hangUp() {
+        end(() -> receiver.onClosed("the connection was closed"));
+    }
+
+    private void end(Runnable news) {
         down.send(2 * rig.drawOneWayMicros(), 0, () -> {
             if (!isClosed) {
                 close();
-                client.give(() -> receiver.onClosed("the connection was closed"));
+                client.give(news);
             }
         });
     }

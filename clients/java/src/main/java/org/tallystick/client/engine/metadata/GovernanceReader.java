@@ -299,7 +299,7 @@ public final class GovernanceReader implements RouteUser {
         if (scheduler.now() >= wait.deadlineMicros) {
             var error = new ClientException(
                     Failure.UNAVAILABLE,
-                    "Too few members answered in time to tell which topics exist. Check their status, then try again.");
+                    "Too few members answered in time to tell which topics exist. " + route.adviceWithoutAQuorum());
             scheduler.later(() -> wait.onFailure.accept(error));
             return true;
         }

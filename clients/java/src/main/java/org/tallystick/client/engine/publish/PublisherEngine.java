@@ -256,7 +256,8 @@ public final class PublisherEngine {
                         : "Too few members say what the last recovery kept";
                 result.completeExceptionally(new ClientException(
                         Failure.UNAVAILABLE,
-                        cause + " to be sure of the next sequence number. Check their status, then try again."));
+                        cause + " to be sure of the next sequence number. "
+                                + routes.main(group).adviceWithoutAQuorum()));
             } else {
                 scheduler
                         .alarm(() -> askForSequence(group, partition, deadlineMicros, result))

@@ -505,6 +505,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         } else if (reason == Refusal.ID_EXPIRED) {
             // The member in use may be silent, and the time is proven whoever has prompted the question.
             resolverOf(sequencer).askForTime();
+            if (route.uses(from)) {
+                route.suspect(this, MemberChange.Reason.CANNOT_SERVE, "its clock is far ahead of this machine's");
+            }
             // Any number of members' clocks may be wrong for a while, so their word ends no message.
             results.blame(trusted.memberName(from.member)
                     + " says that the publisher ID has expired. Its expiry is "

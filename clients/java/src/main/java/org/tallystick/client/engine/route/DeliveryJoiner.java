@@ -89,4 +89,9 @@ final class DeliveryJoiner implements Network.Receiver {
         release();
         link.onClosed(reason);
     }
+
+    @Override
+    public void onRefused(String reason) {
+        link.onRefused(reason);
+    }
 }

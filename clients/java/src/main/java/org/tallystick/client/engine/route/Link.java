@@ -32,6 +32,9 @@ public final class Link implements Network.Receiver {
     /** A node still sends the few reads that it had begun when the credit ran out. */
     private static final int MAX_OVERDRAFTS = 8;
 
+    /** A handshake and a first question take about this many of the client's own turns. */
+    private static final int TIMES_OWN_LATENESS = 8;
+
     /** Called exactly once: with null if the link ends first. If it throws, the member is a proven liar. */
     public interface Answer {
         void accept(@Nullable ToClient answer) throws InvalidProofException;
@@ -338,6 +341,12 @@ public final class Link implements Network.Receiver {
         fail(Reason.DOWN, reason);
     }
 
+    @Override
+    public void onRefused(String reason) {
+        onClosed(reason);
+        route.standbys.onRefusedBy(member);
+    }
+
     public void fail(Reason reason, String detail) {
         if (!isClosed) {
             hasFailed = true;
@@ -373,12 +382,14 @@ public final class Link implements Network.Receiver {
 
     /** Runs while the link is a side link or something is expected of it, so that an idle client has no timer. */
     private void check() {
-        long allowedMicros = TIMEOUT_MICROS + (isReceiving() ? MEMORY_MICROS : 0);
+        // An answer may be waiting for a client that is short of CPU, and a new handshake would take more of that.
+        long timeoutMicros = TIMEOUT_MICROS + Math.min(TIMES_OWN_LATENESS * scheduler.lateMicros(), MEMORY_MICROS);
+        long allowedMicros = timeoutMicros + (isReceiving() ? MEMORY_MICROS : 0);
         if (route.uses(this) && pongDueMicros != Scheduler.NEVER) {
             // On a slow line the ping, and any question, waits behind the slices.
             allowedMicros += route.delay.sendingMicros(route.bytesInFlight());
         }
-        if (standing == null && scheduler.now() - madeAtMicros > TIMEOUT_MICROS) {
+        if (standing == null && scheduler.now() - madeAtMicros > timeoutMicros) {
             fail(Reason.FROZEN, "it did not answer the connection");
         } else if (pongDueMicros < scheduler.now() - allowedMicros) {
             onTimedOut();

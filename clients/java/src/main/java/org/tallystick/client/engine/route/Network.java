@@ -37,5 +37,10 @@ public interface Network {
 
         /** The connection could not be made, or is gone. */
         void onClosed(String reason);
+
+        /** Nothing listens at the node's address, so the attempt has cost it nothing. */
+        default void onRefused(String reason) {
+            onClosed(reason);
+        }
     }
 }

@@ -247,6 +247,23 @@ public final class Route {
                 .toList();
     }
 
+    /** What to do when too few members have answered. It names those to which there is no connection. */
+    public String adviceWithoutAQuorum() {
+        List<String> unreached = members.all().stream()
+                .filter(member -> {
+                    Link link = links[member];
+                    return link != null && (link.hasFailed() || link.standing() == null);
+                })
+                .map(trusted::memberName)
+                .toList();
+        return "Check their status, then try again."
+                + (unreached.isEmpty()
+                        ? ""
+                        : " This takes " + members.quorum() + " of the members, and this app cannot reach "
+                                + String.join(", ", unreached)
+                                + ". If those are up, see that it may connect to their client ports.");
+    }
+
     /** Connects if need be. A side link closes by itself when it is left unused. */
     public Link linkTo(int member) {
         Link link = existingLink(member);

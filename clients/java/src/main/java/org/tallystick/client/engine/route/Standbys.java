@@ -2,6 +2,7 @@ package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.STANDBY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
@@ -24,9 +25,13 @@ public final class Standbys {
     /** Enough for the shortest pause to reach the longest. */
     private static final int MAX_DOUBLINGS = 10;
 
+    /** In an overload, all standbys are hedged with in vain so many times before one makes way. That takes about two minutes. */
+    private static final int ROUNDS_PER_HANDSHAKE = 16;
+
     private final Scheduler scheduler;
     private final Route route;
     private final Scheduler.Alarm fill;
+    private final Scheduler.Alarm redial;
 
     /** In the order in which they are tried. */
     private final List<Link> links = new ArrayList<>(1);
@@ -36,12 +41,14 @@ public final class Standbys {
 
     private long connectedAtMicros = Long.MIN_VALUE / 2;
     private double jitter = 1;
-    private boolean isHomesTurn;
+    private int roundsInVain;
+    private long progressAtMicros = Long.MIN_VALUE / 2;
 
     Standbys(Scheduler scheduler, Route route) {
         this.scheduler = scheduler;
         this.route = route;
         this.fill = scheduler.alarm(this::fill);
+        this.redial = scheduler.alarm(this::redial);
     }
 
     /** Those that are open or being opened. */
@@ -79,7 +86,7 @@ public final class Standbys {
         if (route.isUnsatisfied() || !route.hasUsers()) {
             return;
         }
-        boolean isCalm = route.delay.isCalm() && route.delay.ownDelayMicros() < PATIENCE_MICROS;
+        boolean isCalm = waitMicros() <= 0 && route.delay.isCalm() && route.delay.ownDelayMicros() < PATIENCE_MICROS;
         List<Integer> candidates = route.ranking
                 .inTurn()
                 .filter(member -> isCandidate(member) && route.ranking.isClean(member))
@@ -92,6 +99,20 @@ public final class Standbys {
         }
         if (!isCalm) {
             fillLater();
+        }
+    }
+
+    /** When all are down, home is tried far more often than the rest, or most clients would have to move again afterwards. */
+    void onRefusedBy(int member) {
+        if (member == route.members.home()) {
+            redial.setIn(QUIET_MICROS + scheduler.random().nextLong(QUIET_MICROS) + route.delay.ownDelayMicros());
+        }
+    }
+
+    private void redial() {
+        int home = route.members.home();
+        if (route.current() == null && route.isWaitedOn() && isCandidate(home) && !route.ranking.isLiar(home)) {
+            add(home);
         }
     }
 
@@ -127,8 +148,13 @@ public final class Standbys {
                 return link;
             }
         }
-        // If f standbys are no help the exchange is probably overloaded, though other slices may be making progress.
-        boolean isTooSoon = areEnough() && scheduler.now() - connectedAtMicros < TIMEOUT_MICROS;
+        // If f standbys are no help the exchange is probably overloaded. If slices do get through, it surely is.
+        boolean isOverloaded = scheduler.now() - progressAtMicros < TIMEOUT_MICROS
+                && !route.isSilent()
+                && links.stream().allMatch(Standbys::isHopeful);
+        boolean isTooSoon = areEnough()
+                && (scheduler.now() - connectedAtMicros < TIMEOUT_MICROS
+                        || (isOverloaded && ++roundsInVain % ROUNDS_PER_HANDSHAKE != 0));
         Link recruited = isTooSoon ? null : recruit();
         return recruited != null || !isFull()
                 ? recruited
@@ -184,7 +210,7 @@ public final class Standbys {
                     ? Math.min(RETRY_MICROS << fruitless >> 1, TIMEOUT_MICROS) + route.delay.ownDelayMicros()
                     : route.delay.patienceMicros() / 2;
         }
-        return isHomesTurn && route.current() == null ? FIRST_PAUSE_MICROS : backOff(FIRST_PAUSE_MICROS, RETRY_MICROS);
+        return backOff(FIRST_PAUSE_MICROS, RETRY_MICROS);
     }
 
     private long backOff(long firstMicros, long longestMicros) {
@@ -192,15 +218,8 @@ public final class Standbys {
     }
 
     private @Nullable Integer nextMember() {
-        // When all are down, home gets the first word each time, or most clients would have to move again afterwards.
         int home = route.members.home();
-        isHomesTurn = !isHomesTurn
-                && route.current() == null
-                && !route.members.isHomeOnly()
-                && fruitless >= route.members.all().size()
-                && isCandidate(home)
-                && !route.ranking.isLiar(home);
-        return isHomesTurn || (route.current() == null && route.ranking.isClean(home) && isCandidate(home))
+        return route.current() == null && route.ranking.isClean(home) && isCandidate(home)
                 ? Integer.valueOf(home)
                 : route.ranking.inTurn().filter(this::isCandidate).findFirst().orElse(null);
     }
@@ -219,5 +238,6 @@ public final class Standbys {
 
     void onProgress() {
         fruitless = 0;
+        progressAtMicros = scheduler.now();
     }
 }

@@ -15,7 +15,9 @@ import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -93,6 +95,40 @@ class HeldStandbysTest {
         assertThat(app.texts()).containsExactly("trade", "away", "back");
         assertThat(said).noneMatch(ToClient.Deliver.class::isInstance);
         assertThat(exchange.connectionsAccepted()).isEqualTo(connections);
+    }
+
+    @Test
+    void aStuckPartitionCostsNoHandshakeWhileAnotherGetsThrough() {
+        exchange.orderingMillis = partition -> partition == FIRST_ID ? 100_000 : 30;
+        publisher.send(text("stuck"));
+        for (int i = 0; i < 60; i++) {
+            publisher.send(text("trade").withPartition(1));
+            exchange.runFor(1_000);
+        }
+
+        assertThat(standbys()).allMatch(node -> !node.received.isEmpty());
+        assertThat(exchange.connectionsAccepted()).isEqualTo(3);
+    }
+
+    @Test
+    void aHomeWhoseClockIsAheadIsLeftAtOnce() {
+        exchange.home().answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.ID_EXPIRED);
+        var sent = app.engine.newPublisher(PublisherOptions.DEFAULT).send(text("trade"));
+
+        assertThat(exchange.runUntil(sent::isDone)).isLessThan(20);
+        assertThat(app.reasons()).containsExactly("0 CANNOT_SERVE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 10_300, 10_600, 10_900})
+    void aHomeThatRefusesIsDialledEveryTenthOrFifthOfASecond(int downMillis) {
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        var waiting = publisher.send(text("trade"));
+        exchange.runFor(downMillis);
+        exchange.home().isDown = false;
+
+        assertThat(exchange.runUntil(waiting::isDone)).isLessThan(205);
+        assertThat(exchange.home().connectionsRefused).isBetween(50, 110);
     }
 
     @Test
