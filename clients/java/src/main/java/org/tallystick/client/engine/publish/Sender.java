@@ -166,7 +166,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             for (Transmission sent : unanswered.values()) {
                 // A standby that has won need not get its hedges again.
                 sent.isSent =
-                        writer != null && writer.equals(sent.hedgedOn) && writer.changedAtMicros() < sent.cutAtMicros;
+                        writer != null && writer.equals(sent.hedgedOn) && writer.droppedAtMicros() < sent.cutAtMicros;
                 sent.hedgedOn = null;
             }
             hasUnsent = !unanswered.isEmpty();
@@ -505,6 +505,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         } else if (reason == Refusal.ID_EXPIRED) {
             // The member in use may be silent, and the time is proven whoever has prompted the question.
             resolverOf(sequencer).askForTime();
+            if (route.uses(from)) {
+                route.suspect(this, MemberChange.Reason.CANNOT_SERVE, "its clock is far ahead of this machine's");
+            }
             // Any number of members' clocks may be wrong for a while, so their word ends no message.
             results.blame(trusted.memberName(from.member)
                     + " says that the publisher ID has expired. Its expiry is "
