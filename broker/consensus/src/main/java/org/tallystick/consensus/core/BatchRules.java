@@ -59,7 +59,7 @@ final class BatchRules {
                                 clock + toleranceMillis, partition.chain.tip().timeMillis())
                 && partitions.rights().allowsAll(partition.restrictedTopic(), batch)
                 && vetoes.isWithinRates(slot.proposer(), batch)
-                && batch.slices().stream().allMatch(partition::isSignedForLastRecovery)
+                && partition.isSignedForLastRecovery(batch)
                 && partition.chain.sequences().areNext(batch);
     }
 

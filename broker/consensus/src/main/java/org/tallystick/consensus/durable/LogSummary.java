@@ -51,8 +51,9 @@ public final class LogSummary implements Encodable {
     private final RetainedBytes retained;
     private RetainedBytes retainedByApps = new RetainedBytes();
 
-    /** The earliest time of any mark, if there is one. It is needed after every batch. */
+    // The earliest time of any mark and the time of the last, if there is one. They are needed after every batch.
     private long oldestMarkMillis;
+    private long lastMarkMillis;
 
     /** The size of the batches between the first mark and the last. */
     private long markedBytes;
@@ -242,6 +243,7 @@ public final class LogSummary implements Encodable {
 
     private void onMarksChanged() {
         oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
+        lastMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(trimPoints.count() - 1);
         markedBytes =
                 trimPoints.count() == 0 ? 0 : trimPoints.totalBytes(trimPoints.count() - 1) - trimPoints.totalBytes(0);
         for (int mark = 1; mark < trimPoints.count(); mark++) {
@@ -336,8 +338,8 @@ public final class LogSummary implements Encodable {
         long waitMillis =
                 uncoveredBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis();
         boolean isAgeing = Ageing.needsWitnesses(retention)
-                && trimPoints.count() > 0
-                && lastCheckpointMillis < expiresAt(trimPoints.timeMillis(trimPoints.count() - 1), retention);
+                && lastMarkMillis != NO_MARK
+                && lastCheckpointMillis < expiresAt(lastMarkMillis, retention);
         return Math.min(
                 uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE,
                 isAgeing ? lastCheckpointMillis + Ageing.intervalMillis(retention) : Long.MAX_VALUE);

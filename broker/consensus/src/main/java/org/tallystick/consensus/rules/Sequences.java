@@ -224,7 +224,9 @@ public final class Sequences {
     /** Moves the tip past this batch. */
     public void back(Batch batch) {
         move(batch, OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
-        removalAtTip = removalAfter(batch, removalAtTip);
+        if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+            removalAtTip = checkpoint.removal();
+        }
     }
 
     /** The batch is the oldest that is backed. */
@@ -232,12 +234,9 @@ public final class Sequences {
         if (move(batch, OWNER, SESSION, NEXT)) {
             onRowsRemoved();
         }
-        removal = removalAfter(batch, removal);
-    }
-
-    private static RowRemoval removalAfter(Batch batch, RowRemoval before) {
-        Checkpoint checkpoint = batch.checkpoint();
-        return checkpoint == null ? before : checkpoint.removal();
+        if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+            removal = checkpoint.removal();
+        }
     }
 
     /** Returns true if the batch removes rows. */

@@ -13,6 +13,7 @@ final class Levels {
     /** An empty log has no past, so it begins at the lowest level at which a batch can still be made. */
     private int present = FormatLevel.SECOND;
 
+    private long presentSince = Long.MIN_VALUE;
     private int votedIn;
 
     int present() {
@@ -20,7 +21,7 @@ final class Levels {
     }
 
     int at(long height) {
-        return since.isEmpty() ? present : since.floorEntry(Math.max(height, 1)).getValue();
+        return height >= presentSince ? present : since.floorEntry(Math.max(height, 1)).getValue();
     }
 
     /** A batch's records are judged by the level that its voters knew, whichever release replays them. */
@@ -40,6 +41,7 @@ final class Levels {
     private void set(int level, long height) {
         if (level != present || since.isEmpty()) {
             since.put(height, level);
+            presentSince = height;
         }
         present = level;
     }
