@@ -794,6 +794,11 @@ public final class Replica {
         }
 
         @Override
+        public long prefetch(Partition partition) {
+            return requestTimers.prefetch(partition);
+        }
+
+        @Override
         public void onLiveBatch(int leader, Batch batch) {
             quotas.onLogged(batch, leader);
         }

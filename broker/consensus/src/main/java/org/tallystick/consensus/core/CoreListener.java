@@ -19,6 +19,11 @@ public interface CoreListener {
     /** A batch is about to be certified that this replica saw being proposed, and so has not met in catching up. */
     void onLiveBatch(int leader, Batch batch);
 
+    /** Reads what the listener keeps about a partition that is about to change: see {@link Prefetch}. The result means nothing. */
+    default long prefetch(Partition partition) {
+        return 0;
+    }
+
     /** The partition has jumped to a trim point. */
     void onSkipped(Partition partition);
 

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,7 @@ final class Ordering {
     private final BatchRules rules;
     private final Vetoes vetoes;
     private final Certification certification;
+    private final Prefetch prefetch;
     private final int quorum;
 
     Ordering(
@@ -48,6 +50,7 @@ final class Ordering {
         this.rules = rules;
         this.vetoes = vetoes;
         this.certification = certification;
+        this.prefetch = new Prefetch(shared.listener());
         this.quorum = shared.seat().quorum();
     }
 
@@ -211,7 +214,7 @@ final class Ordering {
     }
 
     private void advance(Round round) {
-
+        prefetchFor(round);
         var proofs = new RoundProofs(round);
         for (Slot slot : round.slots) {
             if (slot != null && mayMove(slot)) {
@@ -219,6 +222,26 @@ final class Ordering {
             }
         }
         proofs.journal(shared.groupCommit());
+    }
+
+    /** Nearly always a round's slots move together, so the first tells which step comes. */
+    private void prefetchFor(Round round) {
+        var moving = new ArrayList<Slot>(round.openSlots);
+        for (Slot slot : round.slots) {
+            if (slot != null && mayMove(slot)) {
+                moving.add(slot);
+            }
+        }
+        if (moving.size() < 2) {
+            return;
+        }
+        if (moving.getFirst().votes(Phase.ATTEST) >= quorum) {
+            prefetch.forCertifying(moving);
+        } else if (moving.getFirst().isPrepared) {
+            prefetch.forVoting(moving);
+        } else {
+            prefetch.forPreparing(moving);
+        }
     }
 
     /** Tells from the round alone, as looking at a partition is what takes time. */

@@ -729,6 +729,11 @@ public final class Partition {
         }
     }
 
+    /** See {@link Prefetch}. */
+    long prefetch() {
+        return createdAt + lockHeight + committedHeight + slots.size() + chain.certifiedHeight();
+    }
+
     void onLookedAt() {
         isChanged = false;
     }

@@ -185,6 +185,11 @@ public final class LogSummary implements Encodable {
                 : Math.ceilDiv(missingBytes, 2L * Math.max(1, next.slices().size()));
     }
 
+    /** Only brings what {@link #add} needs into the processor's cache. The result means nothing. */
+    public long prefetch() {
+        return oldestMarkMillis + rows + history.prefetch() + retained.prefetch() + lastRemoval.removedUpToMillis();
+    }
+
     public void add(Batch batch) {
         add(batch, (_, _) -> {});
     }

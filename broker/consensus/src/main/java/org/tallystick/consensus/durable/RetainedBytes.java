@@ -189,6 +189,11 @@ public final class RetainedBytes {
         }
     }
 
+    /** Reads the last sums, among which the next batch's will be. */
+    long prefetch() {
+        return length == 0 ? 0 : sums[length - 1] + sums[Math.max(0, length - 3 * FIELDS)] + sums[Math.max(0, length - 5 * FIELDS)];
+    }
+
     boolean isEmpty() {
         return length == 0;
     }

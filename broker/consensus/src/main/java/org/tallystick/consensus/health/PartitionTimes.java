@@ -139,6 +139,11 @@ public final class PartitionTimes {
         return unfinishedSince != Clock.NEVER || checkpointDueSince != Clock.NEVER;
     }
 
+    /** Reads a field in each of its cache lines. */
+    public long prefetch() {
+        return unfinishedSince + certifiedAt + abandonedAt + leadersLeft;
+    }
+
     public long certifiedAt() {
         return certifiedAt;
     }

@@ -103,6 +103,13 @@ public final class RequestTimers {
         }
     }
 
+    /** Only brings what {@link #watch} needs into the processor's cache. The result means nothing. */
+    public long prefetch(Partition partition) {
+        PartitionTimes times = timeout.timesOf(partition);
+        Backlog backlog = backlogs.of(partition);
+        return times.prefetch() + backlog.drainedAt + backlog.queues.size();
+    }
+
     /** It has work, and its view has not started. */
     public boolean awaitsLeader(Partition partition) {
         return !partition.isStarted() && backlogs.of(partition).watchIndex >= 0;

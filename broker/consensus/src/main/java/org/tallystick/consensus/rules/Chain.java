@@ -96,6 +96,15 @@ public final class Chain {
         }
     }
 
+    /** Only brings its heads into the processor's cache. The result means nothing. */
+    public long prefetch() {
+        return backedBytes + tipHeight() + certified.height() + certified.hash().a() + certified.hash().d();
+    }
+
+    public long prefetchSummary() {
+        return summary.prefetch();
+    }
+
     public Retention retention() {
         return retention;
     }

@@ -66,6 +66,11 @@ public final class Accumulator implements Encodable {
         size++;
     }
 
+    /** Only brings what {@link #append} needs into the processor's cache. The result means nothing. */
+    public long prefetch() {
+        return size == 0 ? 0 : peaks[usedBytes() - Digest.BYTES] + peaks[Math.min(usedBytes() + Digest.BYTES, peaks.length) - 1];
+    }
+
     private int usedBytes() {
         return Long.bitCount(size) * Digest.BYTES;
     }

@@ -134,6 +134,16 @@ public final class SequenceTable implements Encodable {
         return ~low;
     }
 
+    /** Only brings the rows at which a search of this member's begins into the processor's cache. The result means nothing. */
+    public long prefetch(int member) {
+        long[] cells = rowsOf(member);
+        long sum = 0;
+        for (int eighth = 1; eighth <= 8 && cells.length > 0; eighth++) {
+            sum += cells[(cells.length - 1) * eighth >>> 3];
+        }
+        return sum;
+    }
+
     /** {@link #NONE} also if another ID has the row that this one shares. */
     public int find(RowKey key) {
         int row = findShared(key);
