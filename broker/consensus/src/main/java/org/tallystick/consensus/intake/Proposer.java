@@ -258,7 +258,7 @@ public final class Proposer {
                                         next.submission().slice(),
                                         governanceHeight)
                         || !fitsShares.test(next)
-                        || !trial.admit(next.header())) {
+                        || trial.judge(state, next.header()) != Sequences.Verdict.NEXT) {
                     isAnyHeldBack = true;
                     break;
                 }

@@ -19,6 +19,7 @@ import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.rules.Sequences;
+import org.tallystick.consensus.rules.Sequences.Verdict;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GovernanceShares;
 import org.tallystick.ledger.log.Batch;
@@ -99,11 +100,14 @@ public final class Requests {
         Partition partition = partitions.get(header.partition());
         if (partition == null) {
             keepEarly(request);
-        } else if (partition.chain.certifiedSequence(header.publisher()).hasPassed(header)) {
+            return;
+        }
+        Verdict verdict = judge(partition, header);
+        if (verdict == Verdict.PASSED) {
             if (isLocal(request)) {
                 env.effects().passed(header);
             }
-        } else if (!isValidAt(partition, header.publisher(), env.wallMillis())) {
+        } else if (verdict == Verdict.ID_NOT_VALID) {
             if (isLocal(request) && isAllowed(partition, request)) {
                 // Its publisher can go on only with a proof of absence, and an idle partition would never make one
                 // (P8).
@@ -124,7 +128,7 @@ public final class Requests {
             refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
-        } else if (isFull(partition, request) || !fitsSharesNow(partition, request)) {
+        } else if (verdict == Verdict.NO_ROOM || !fitsSharesNow(partition, request)) {
             // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
             refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
@@ -138,7 +142,7 @@ public final class Requests {
                                 partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);
         } else {
-            queue(partition, request);
+            queue(partition, request, verdict == Verdict.NEXT && fitsSharesOfEveryLeader(partition, request));
         }
     }
 
@@ -150,7 +154,7 @@ public final class Requests {
         return !request.slice().restsOnSuspectTag();
     }
 
-    private void queue(Partition partition, PublisherQueue.Request request) {
+    private void queue(Partition partition, PublisherQueue.Request request, boolean isNext) {
         SliceHeader header = request.header();
         PublisherQueue queue =
                 backlogs.of(partition).queues.get(header.publisher().rowOwner());
@@ -160,7 +164,6 @@ public final class Requests {
         if (rival != null && fitsSharesNow(partition, rival) && !replaces(partition, request, rival)) {
             return;
         }
-        boolean isNext = isNext(partition, request);
         boolean skipsAhead = queue == null && !isNext;
         if (!(isLocal(request)
                 ? quotas.admitsFromClient(header, skipsAhead)
@@ -187,7 +190,7 @@ public final class Requests {
             release(rival);
         }
         queue.byFirstSequence.put(header.firstSequence(), request);
-        if (!isInLine(partition, request)) {
+        if (!isNext && !isInLine(partition, request)) {
             queue.outOfLineUpTo = Math.max(queue.outOfLineUpTo, header.nextSequence());
         }
         if (beginsTurn) {
@@ -542,11 +545,11 @@ public final class Requests {
 
     /** True if the log would take it next. */
     private boolean isNext(Partition partition, PublisherQueue.Request request) {
-        PublisherId publisher = request.header().publisher();
-        return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
-                && !partition.chain.sequences().isBarred(request.header())
-                && isValidAt(partition, publisher, env.wallMillis())
-                && !isOverQuota(partition, request);
+        return judge(partition, request.header()) == Verdict.NEXT && fitsSharesOfEveryLeader(partition, request);
+    }
+
+    private Verdict judge(Partition partition, SliceHeader slice) {
+        return partition.chain.sequences().judgeWaiting(slice, nextBatchMillis(partition, env.wallMillis()), partitions.governanceHeightToPropose());
     }
 
     /**
@@ -588,23 +591,21 @@ public final class Requests {
     }
 
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
+    private static long nextBatchMillis(Partition partition, long clockMillis) {
+        return Math.max(clockMillis, partition.chain.certified().timeMillis());
+    }
+
     private boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
-        return publisher.isValidAt(
-                Math.max(clockMillis, partition.chain.certified().timeMillis()), levelOf(partition));
+        return publisher.isValidAt(nextBatchMillis(partition, clockMillis), levelOf(partition));
     }
 
     private int levelOf(Partition partition) {
         return partitions.catalog().levelFor(partition.id, partitions.governanceHeightToPropose());
     }
 
-    private boolean isFull(Partition partition, PublisherQueue.Request request) {
-        return partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose());
-    }
-
     /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
-    private boolean isOverQuota(Partition partition, PublisherQueue.Request request) {
-        return isFull(partition, request)
-                || !sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
+    private boolean fitsSharesOfEveryLeader(Partition partition, PublisherQueue.Request request) {
+        return sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
                         .test(request);
     }
 
@@ -749,7 +750,7 @@ public final class Requests {
     private Refusal reasonToGiveUp(Partition partition, PublisherQueue.Request request) {
         if (diskShares.isFullFor(request.header())) {
             return Refusal.OVER_DISK_SHARE;
-        } else if (isOverQuota(partition, request)) {
+        } else if (partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose()) || !fitsSharesOfEveryLeader(partition, request)) {
             return Refusal.OVER_QUOTA;
         }
         return isValidAt(partition, request.header().publisher(), env.wallMillis())

@@ -126,12 +126,7 @@ public final class Sequences {
 
     /** By the certified log, and by the lower of the budgets at that governance height and at the latest. */
     public boolean isFullFor(SliceHeader slice, long governanceHeight) {
-        if (!beginsRow(slice, NEXT)) {
-            return false;
-        }
-        IntUnaryOperator budget =
-                member -> Math.min(budgetAt(member, governanceHeight), budgetAt(member, Long.MAX_VALUE));
-        return !new RowBudget(rows, NEXT, budget, topic == null).admit(slice.publisher());
+        return !new Trial(NEXT, 0, governanceHeight).takeRoomFor(slice);
     }
 
     /** A renewal that takes over its predecessor's row needs no room. */
@@ -160,8 +155,21 @@ public final class Sequences {
         return slice.firstSequence() == 0 && (removalAtTip.bars(key, catalog) || isRenewed(key));
     }
 
-    /** For trying out the slices of a batch that would follow the tip. */
+    /** Whether a slice can be logged, as far as its ID and its numbers go. Of several obstacles the first here is named. */
+    public enum Verdict {
+        PASSED,
+        ID_NOT_VALID,
+        BARRED,
+        NO_ROOM,
+        OUT_OF_TURN,
+        NEXT
+    }
+
+    /** For trying out the slices of one batch. Homes, leaders, voters and the timers all judge by this. */
     public final class Trial {
+        /** Tells what the batch would follow: the tip, or the certified log. */
+        private final int nextColumn;
+
         private final long timeMillis;
         private final long governanceHeight;
         private @Nullable RowBudget budget;
@@ -169,23 +177,36 @@ public final class Sequences {
         /** By {@link RowKey#idHigh}, the expiry of the last renewable ID that has a first slice in the batch so far. */
         private @Nullable Map<Long, Long> begun;
 
-        private Trial(long timeMillis, long governanceHeight) {
+        private Trial(int nextColumn, long timeMillis, long governanceHeight) {
+            this.nextColumn = nextColumn;
             this.timeMillis = timeMillis;
             this.governanceHeight = governanceHeight;
         }
 
-        /** Counts the slice, unless its ID is not valid at the batch's time, or is new and has no room. */
-        public boolean admit(SliceHeader slice) {
-            // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
-            if (!slice.publisher().isValidAt(timeMillis, catalog.levelFor(slice.partition(), governanceHeight))
-                    || isBarred(slice)) {
-                return false;
+        /**
+         * Also counts a new ID against the budgets, if it has room.
+         *
+         * @param before where its publisher stands, with the batch's earlier slices
+         */
+        public Verdict judge(SequenceState before, SliceHeader slice) {
+            if (before.hasPassed(slice)) {
+                return Verdict.PASSED;
             }
+            // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
+            if (!slice.publisher().isValidAt(timeMillis, catalog.levelFor(slice.partition(), governanceHeight))) {
+                return Verdict.ID_NOT_VALID;
+            } else if (isBarred(slice)) {
+                return Verdict.BARRED;
+            } else if (!takeRowFor(slice)) {
+                return Verdict.NO_ROOM;
+            }
+            return before.isFollowedBy(slice) ? Verdict.NEXT : Verdict.OUT_OF_TURN;
+        }
+
+        private boolean takeRowFor(SliceHeader slice) {
             RowKey key = slice.publisher().rowKey();
             Long ownersExpiry = begun == null || !key.isRenewable() ? null : begun.get(key.idHigh());
-            boolean hasRow = ownersExpiry == null
-                    ? !beginsRow(slice, NEXT_AT_TIP) || takeRoomFor(slice)
-                    : ownersExpiry <= key.expiresAtMillis();
+            boolean hasRow = ownersExpiry == null ? takeRoomFor(slice) : ownersExpiry <= key.expiresAtMillis();
             if (hasRow && slice.firstSequence() == 0 && key.isRenewable()) {
                 begun = begun != null ? begun : new HashMap<>();
                 begun.put(key.idHigh(), key.expiresAtMillis());
@@ -194,15 +215,30 @@ public final class Sequences {
         }
 
         private boolean takeRoomFor(SliceHeader slice) {
+            if (!beginsRow(slice, nextColumn)) {
+                return true;
+            }
             if (budget == null) {
-                budget = new RowBudget(rows, NEXT_AT_TIP, member -> budgetAt(member, governanceHeight), topic == null);
+                budget = new RowBudget(rows, nextColumn, budgetsFor(nextColumn, governanceHeight), topic == null);
             }
             return budget.admit(slice.publisher());
         }
     }
 
+    private IntUnaryOperator budgetsFor(int nextColumn, long governanceHeight) {
+        return nextColumn == NEXT_AT_TIP
+                ? member -> budgetAt(member, governanceHeight)
+                : member -> Math.min(budgetAt(member, governanceHeight), budgetAt(member, Long.MAX_VALUE));
+    }
+
+    /** For a batch that would follow the tip. */
     public Trial trial(long timeMillis, long governanceHeight) {
-        return new Trial(timeMillis, governanceHeight);
+        return new Trial(NEXT_AT_TIP, timeMillis, governanceHeight);
+    }
+
+    /** Judges a slice that would follow the certified log alone, with the budgets of {@link #isFullFor}. */
+    public Verdict judgeWaiting(SliceHeader slice, long timeMillis, long governanceHeight) {
+        return new Trial(NEXT, timeMillis, governanceHeight).judge(certified(slice.publisher()), slice);
     }
 
     /** True if each slice is its publisher's next and is admitted, were the batch added at the tip. */
@@ -214,7 +250,7 @@ public final class Sequences {
             SliceHeader header = slices.get(i).header();
             SequenceState before =
                     earlier == null ? null : earlier.put(header.publisher().rowOwner(), SequenceState.after(header));
-            if (!(before != null ? before : atTip(header.publisher())).isFollowedBy(header) || !trial.admit(header)) {
+            if (trial.judge(before != null ? before : atTip(header.publisher()), header) != Verdict.NEXT) {
                 return false;
             }
         }
