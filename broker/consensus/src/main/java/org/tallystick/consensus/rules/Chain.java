@@ -22,7 +22,12 @@ import org.tallystick.ledger.proof.LogStart;
 
 /** One partition's batches at one replica: the certified head, and those above it that it holds, backed or not. */
 public final class Chain {
-    private record Link(Batch batch, int chargedTo) {}
+    /** @param head the batch's, so that most questions need no look at the batch */
+    private record Link(Batch batch, ChainHead head, int chargedTo) {
+        Link(Batch batch, int chargedTo) {
+            this(batch, batch.head(), chargedTo);
+        }
+    }
 
     private final Holdings holdings;
     private Retention retention;
@@ -97,7 +102,7 @@ public final class Chain {
     }
 
     /** Only brings its heads into the processor's cache. The result means nothing. */
-    public long prefetch() {
+    public long prefetchHeads() {
         return backedBytes + tipHeight() + certified.height() + certified.hash().a() + certified.hash().d();
     }
 
@@ -123,7 +128,7 @@ public final class Chain {
 
     /** What the next batch must follow. */
     public ChainHead tip() {
-        return backed.isEmpty() ? certified : backed.getLast().batch().head();
+        return backed.isEmpty() ? certified : backed.getLast().head();
     }
 
     /** Rises whenever the tip moves in any other way than by {@link #back}. */
@@ -156,8 +161,8 @@ public final class Chain {
         if (height <= certifiedHeight || height > tipHeight()) {
             return null;
         }
-        Batch batch = backed.get((int) (height - certifiedHeight - 1)).batch();
-        return batch.hash().equals(hash) ? batch : null;
+        Link link = backed.get((int) (height - certifiedHeight - 1));
+        return link.head().hash().equals(hash) ? link.batch() : null;
     }
 
     private @Nullable Batch heldAt(long height, Digest hash) {
