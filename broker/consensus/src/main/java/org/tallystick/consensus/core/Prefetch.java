@@ -35,12 +35,14 @@ final class Prefetch {
         this.quorum = quorum;
         Pass ranks = (partition, slot) -> partition.prefetch() + slot.leaf.height();
         Pass timers = (partition, _) -> listener.prefetch(partition);
-        Pass batch = (_, slot) -> slot.batch.hash().a() + slot.batch.header().parent().a();
+        Pass batch = (_, slot) ->
+                slot.batch.hash().a() + slot.batch.header().parent().a();
         Pass heads = (partition, _) -> partition.chain.prefetchHeads();
         Pass held = (partition, slot) -> partition.chain.holds(slot.leaf) ? 1 : 0;
         Pass publisher = (_, slot) -> readFirstPublisher(slot.batch);
         Pass table = (partition, slot) -> partition.chain.sequences().rowsHeldFor(firstMember(slot.batch));
-        Pass rows = (partition, slot) -> partition.chain.sequences().tableAtTip().prefetch(firstMember(slot.batch));
+        Pass rows =
+                (partition, slot) -> partition.chain.sequences().tableAtTip().prefetch(firstMember(slot.batch));
         Pass summary = (partition, _) -> partition.chain.prefetchSummary();
         toPrepare = List.of(ranks, batch, publisher, timers, heads, table, rows);
         toCommit = List.of(ranks, timers);
@@ -82,10 +84,15 @@ final class Prefetch {
             return 0;
         }
         PublisherId publisher = batch.slices().get(0).header().publisher();
-        return publisher.app().member() + publisher.rowKey().name() + publisher.rowKey().idLow() + publisher.instance();
+        return publisher.app().member()
+                + publisher.rowKey().name()
+                + publisher.rowKey().idLow()
+                + publisher.instance();
     }
 
     private static int firstMember(Batch batch) {
-        return batch.slices().isEmpty() ? 0 : batch.slices().get(0).header().publisher().rowKey().member();
+        return batch.slices().isEmpty()
+                ? 0
+                : batch.slices().get(0).header().publisher().rowKey().member();
     }
 }

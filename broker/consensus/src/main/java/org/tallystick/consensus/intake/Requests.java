@@ -549,7 +549,11 @@ public final class Requests {
     }
 
     private Verdict judge(Partition partition, SliceHeader slice) {
-        return partition.chain.sequences().judgeWaiting(slice, nextBatchMillis(partition, env.wallMillis()), partitions.governanceHeightToPropose());
+        return partition
+                .chain
+                .sequences()
+                .judgeWaiting(
+                        slice, nextBatchMillis(partition, env.wallMillis()), partitions.governanceHeightToPropose());
     }
 
     /**
@@ -606,7 +610,7 @@ public final class Requests {
     /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
     private boolean fitsSharesOfEveryLeader(Partition partition, PublisherQueue.Request request) {
         return sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
-                        .test(request);
+                .test(request);
     }
 
     private boolean fitsSharesNow(Partition partition, PublisherQueue.Request request) {
@@ -750,7 +754,8 @@ public final class Requests {
     private Refusal reasonToGiveUp(Partition partition, PublisherQueue.Request request) {
         if (diskShares.isFullFor(request.header())) {
             return Refusal.OVER_DISK_SHARE;
-        } else if (partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose()) || !fitsSharesOfEveryLeader(partition, request)) {
+        } else if (partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose())
+                || !fitsSharesOfEveryLeader(partition, request)) {
             return Refusal.OVER_QUOTA;
         }
         return isValidAt(partition, request.header().publisher(), env.wallMillis())

@@ -174,8 +174,8 @@ public final class Sequences {
         private final long governanceHeight;
         private @Nullable RowBudget budget;
 
-        /** By {@link RowKey#idHigh}, the expiry of the last renewable ID that has a first slice in the batch so far. */
-        private @Nullable Map<Long, Long> begun;
+        /** By row, the expiry of the last renewable ID that has a first slice in the batch so far. */
+        private @Nullable Map<RowKey, Long> begun;
 
         private Trial(int nextColumn, long timeMillis, long governanceHeight) {
             this.nextColumn = nextColumn;
@@ -205,11 +205,11 @@ public final class Sequences {
 
         private boolean takeRowFor(SliceHeader slice) {
             RowKey key = slice.publisher().rowKey();
-            Long ownersExpiry = begun == null || !key.isRenewable() ? null : begun.get(key.idHigh());
+            Long ownersExpiry = begun == null || !key.isRenewable() ? null : begun.get(key);
             boolean hasRow = ownersExpiry == null ? takeRoomFor(slice) : ownersExpiry <= key.expiresAtMillis();
             if (hasRow && slice.firstSequence() == 0 && key.isRenewable()) {
-                begun = begun != null ? begun : new HashMap<>();
-                begun.put(key.idHigh(), key.expiresAtMillis());
+                begun = begun != null ? begun : new TreeMap<>(SequenceTable::compare);
+                begun.put(key, key.expiresAtMillis());
             }
             return hasRow;
         }

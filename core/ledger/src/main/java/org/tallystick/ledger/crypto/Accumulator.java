@@ -68,7 +68,9 @@ public final class Accumulator implements Encodable {
 
     /** Only brings what {@link #append} needs into the processor's cache. The result means nothing. */
     public long prefetch() {
-        return size == 0 ? 0 : peaks[usedBytes() - Digest.BYTES] + peaks[Math.min(usedBytes() + Digest.BYTES, peaks.length) - 1];
+        return size == 0
+                ? 0
+                : peaks[usedBytes() - Digest.BYTES] + peaks[Math.min(usedBytes() + Digest.BYTES, peaks.length) - 1];
     }
 
     private int usedBytes() {

@@ -21,7 +21,9 @@ final class Levels {
     }
 
     int at(long height) {
-        return height >= presentSince ? present : since.floorEntry(Math.max(height, 1)).getValue();
+        return height >= presentSince
+                ? present
+                : since.floorEntry(Math.max(height, 1)).getValue();
     }
 
     /** A batch's records are judged by the level that its voters knew, whichever release replays them. */
