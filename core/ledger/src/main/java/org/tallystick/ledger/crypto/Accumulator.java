@@ -67,7 +67,7 @@ public final class Accumulator implements Encodable {
     }
 
     /** Only brings what {@link #append} needs into the processor's cache. The result means nothing. */
-    public long prefetch() {
+    public int prefetch() {
         return size == 0
                 ? 0
                 : peaks[usedBytes() - Digest.BYTES] + peaks[Math.min(usedBytes() + Digest.BYTES, peaks.length) - 1];
