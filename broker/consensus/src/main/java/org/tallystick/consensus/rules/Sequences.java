@@ -260,7 +260,8 @@ public final class Sequences {
     /** Moves the tip past this batch. */
     public void back(Batch batch) {
         move(batch, OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
-        if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint != null) {
             removalAtTip = checkpoint.removal();
         }
     }
@@ -270,7 +271,8 @@ public final class Sequences {
         if (move(batch, OWNER, SESSION, NEXT)) {
             onRowsRemoved();
         }
-        if (batch.checkpoint() instanceof Checkpoint checkpoint) {
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint != null) {
             removal = checkpoint.removal();
         }
     }

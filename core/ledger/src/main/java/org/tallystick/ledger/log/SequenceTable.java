@@ -140,7 +140,7 @@ public final class SequenceTable implements Encodable {
         long[] cells = rowsOf(member);
         long sum = 0;
         for (int eighth = 1; eighth <= 8 && cells.length > 0; eighth++) {
-            sum += cells[(cells.length - 1) * eighth >>> 3];
+            sum += cells[(cells.length - 1) * eighth / 8];
         }
         return sum;
     }
