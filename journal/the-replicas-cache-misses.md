@@ -19,7 +19,7 @@ thread's CPU time in µs a message, as the mean of the last two windows of one r
 | The present level and the last mark's time are fields. No stream, and no store of an unchanged reference, for each batch. | 8.0 | 7.3 | Yes |
 | Group prefetching: short loops read what a round's next step will need (`Prefetch`). | 7.3 | 6.4 | Yes |
 | One verdict on a slice's ID and numbers (`Sequences.Trial`). An arriving slice's row is searched once, not three times. | 7.3 | 7.5 | Yes, as the rule is now written once |
-| Each step has its own list of passes, the hot fields of `PartitionTimes` lie together, and a chain's link holds its batch's head. | 6.6 | 7.2 | See below |
+| Each step has its own list of passes, the hot fields of `PartitionTimes` lie together, and a chain's link holds its batch's head. | 6.6 | 7.2 | All but the link, though no gain was shown |
 | A table of sequence rows tries the last row that it found first. | 7.2 | 7.1 | No |
 
 Reading ahead [was tried before](the-replicas-cost-per-batch.md) and removed, to be tried again once this thread was the
