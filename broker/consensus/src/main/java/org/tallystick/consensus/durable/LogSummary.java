@@ -51,8 +51,9 @@ public final class LogSummary implements Encodable {
     private final RetainedBytes retained;
     private RetainedBytes retainedByApps = new RetainedBytes();
 
-    /** The earliest time of any mark, if there is one. It is needed after every batch. */
+    // The earliest time of any mark and the time of the last, if there is one. They are needed after every batch.
     private long oldestMarkMillis;
+    private long lastMarkMillis;
 
     /** The size of the batches between the first mark and the last. */
     private long markedBytes;
@@ -184,6 +185,11 @@ public final class LogSummary implements Encodable {
                 : Math.ceilDiv(missingBytes, 2L * Math.max(1, next.slices().size()));
     }
 
+    /** Only brings what {@link #add} needs into the processor's cache. The result means nothing. */
+    public long prefetch() {
+        return oldestMarkMillis + rows + history.prefetch() + retained.prefetch() + lastRemoval.removedUpToMillis();
+    }
+
     public void add(Batch batch) {
         add(batch, (_, _) -> {});
     }
@@ -239,13 +245,9 @@ public final class LogSummary implements Encodable {
 
     /** The age whose strides count. A least age's are shorter, and would cost an idle partition many checkpoints once it is reached. */
     private Retention awaitedAge(Retention retention) {
-        return trimPoints.count() > 0 && lastCheckpointMillis < mayGoBySizeAt(lastMarkMillis(), retention)
+        return lastMarkMillis != NO_MARK && lastCheckpointMillis < mayGoBySizeAt(lastMarkMillis, retention)
                 ? retention.leastAge()
                 : retention;
-    }
-
-    private long lastMarkMillis() {
-        return trimPoints.timeMillis(trimPoints.count() - 1);
     }
 
     /** The time by which that checkpoint judges the marks as they stand. */
@@ -255,6 +257,7 @@ public final class LogSummary implements Encodable {
 
     private void onMarksChanged() {
         oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
+        lastMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(trimPoints.count() - 1);
         markedBytes =
                 trimPoints.count() == 0 ? 0 : trimPoints.totalBytes(trimPoints.count() - 1) - trimPoints.totalBytes(0);
         for (int mark = 1; mark < trimPoints.count(); mark++) {
@@ -350,8 +353,8 @@ public final class LogSummary implements Encodable {
                 uncoveredBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis();
         Retention awaited = awaitedAge(retention);
         boolean isAgeing = Ageing.needsWitnesses(awaited)
-                && trimPoints.count() > 0
-                && lastCheckpointMillis < expiresAt(lastMarkMillis(), retention);
+                && lastMarkMillis != NO_MARK
+                && lastCheckpointMillis < expiresAt(lastMarkMillis, retention);
         return Math.min(
                 uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE,
                 isAgeing ? lastCheckpointMillis + Ageing.intervalMillis(awaited) : Long.MAX_VALUE);
