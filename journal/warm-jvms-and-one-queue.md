@@ -54,6 +54,13 @@ process for each folder instead. It ends after any command that leaves a thread 
 We had expected more of the cache. It cannot hold classes from signed jars, which the two cryptography libraries are, and 37% of a
 cached command is the JIT.
 
+## The full check
+
+Before the start cache, and on a machine that other work shared, its jobs took about 290 minutes of processor time. That is 9 minutes of 32 cores.
+Its time on idle cores has not been measured. The longest jobs were `StoriesTest` with 837 s, the model with 505 s and `KafkajsThroughFaultsTest` with
+472 s. One test of `StoriesTest` played up to twelve seeds in turn, for 600 s. They now play side by side, and a large machine plays five stories
+at a time. That gain has not been measured.
+
 ## On two cores
 
 `./check` took 20 min 52 s and 31 minutes of processor time, and its processes held at most 10.1 GiB together. Of 2,459 tests, two failed for

@@ -2,6 +2,7 @@ package org.tallystick.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,13 +40,13 @@ class StoriesTest {
     @Test
     @KnownBug("NEW-PROGRESS-9")
     void spamWithEverySeed() {
-        otherSeedsOf("spam").forEach(story -> meets(story, StoriesTest::isP99));
+        assertThat(aMissedP99In(otherSeedsOf("spam"))).isEmpty();
     }
 
     @Test
     @KnownBug("NEW-PROGRESS-11")
     void cutWithEverySeed() {
-        otherSeedsOf("cut").forEach(story -> meets(story, StoriesTest::isP99));
+        assertThat(aMissedP99In(otherSeedsOf("cut"))).isEmpty();
     }
 
     @Test
@@ -97,6 +98,23 @@ class StoriesTest {
     /** A third to a half of all seeds miss the p99 of these stories, and any change of the code draws anew which. */
     private static Stream<Story> otherSeedsOf(String name) {
         return IntStream.rangeClosed(2, 13).mapToObj(Stories.named(name).orElseThrow()::withSeed);
+    }
+
+    /** In turn, the seeds would take longer than any other job of the full check. */
+    private static Optional<String> aMissedP99In(Stream<Story> stories) {
+        return stories.parallel()
+                .map(StoriesTest::missedP99)
+                .flatMap(Optional::stream)
+                .findAny();
+    }
+
+    private static Optional<String> missedP99(Story story) {
+        try {
+            meets(story, StoriesTest::isP99);
+            return Optional.empty();
+        } catch (AssertionError miss) {
+            return Optional.of(miss.toString());
+        }
     }
 
     private static boolean isP99(Target.Reading reading) {
