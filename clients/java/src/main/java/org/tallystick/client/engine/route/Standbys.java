@@ -2,10 +2,13 @@ package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.STANDBY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
@@ -14,16 +17,21 @@ import org.tallystick.ledger.wire.Standing;
 /**
  * A route's links to second members, at most f of them, and the pace at which it makes new ones.
  *
- * <p>If the group can work at all, one of any f + 1 members is well. So the first standbys come quickly, and they are kept:
- * one that is catching up says when it is done, which no polling could find out as soon. Beyond f the trouble is probably
- * everywhere, and one makes way for the next member ever more slowly.
+ * <p>If the group can work at all, one of any f + 1 members is well. So f standbys are opened while all is calm, and held, and a
+ * failover needs no handshake. One that is catching up says when it is done, which no polling could find out as soon. Beyond f the
+ * trouble is probably everywhere, and one makes way for the next member ever more slowly.
  */
 public final class Standbys {
     /** Enough for the shortest pause to reach the longest. */
     private static final int MAX_DOUBLINGS = 10;
 
+    /** In an overload, all standbys are hedged with in vain so many times before one makes way. That takes about two minutes. */
+    private static final int ROUNDS_PER_HANDSHAKE = 16;
+
     private final Scheduler scheduler;
     private final Route route;
+    private final Scheduler.Alarm fill;
+    private final Scheduler.Alarm redial;
 
     /** In the order in which they are tried. */
     private final List<Link> links = new ArrayList<>(1);
@@ -33,11 +41,14 @@ public final class Standbys {
 
     private long connectedAtMicros = Long.MIN_VALUE / 2;
     private double jitter = 1;
-    private boolean isHomesTurn;
+    private int roundsInVain;
+    private long progressAtMicros = Long.MIN_VALUE / 2;
 
     Standbys(Scheduler scheduler, Route route) {
         this.scheduler = scheduler;
         this.route = route;
+        this.fill = scheduler.alarm(this::fill);
+        this.redial = scheduler.alarm(this::redial);
     }
 
     /** Those that are open or being opened. */
@@ -48,15 +59,85 @@ public final class Standbys {
 
     /** Whether there are f, none of which has said that it is out of step. */
     public boolean areEnough() {
-        return isFull() && links.stream().allMatch(Standbys::isHopeful);
+        return isFull() && links.stream().allMatch(Standbys::isInStep);
     }
 
     private boolean isFull() {
         return links().size() >= route.members.maxFaulty() + (route.current() == null ? 1 : 0);
     }
 
-    private static boolean isHopeful(Link link) {
+    private static boolean isInStep(Link link) {
         return link.standing() == null || link.standing() == Standing.CURRENT;
+    }
+
+    private static boolean isHopeful(Link link) {
+        return isInStep(link) && link.canTakeOver();
+    }
+
+    /** The clients of one member all start, or lose it, at the same moment. So each waits for a time of its own. */
+    void fillLater() {
+        if (!fill.isSet() && route.current() != null && !isFull()) {
+            fill.setIn(STANDBY_MICROS + scheduler.random().nextLong(STANDBY_MICROS));
+        }
+    }
+
+    /** Side links that are open cost nothing more. A handshake would feed an overload, so it waits for the end of that. */
+    private void fill() {
+        if (route.isUnsatisfied() || !route.hasUsers()) {
+            return;
+        }
+        boolean isCalm = waitMicros() <= 0 && route.delay.isCalm() && route.delay.ownDelayMicros() < PATIENCE_MICROS;
+        List<Integer> candidates = route.ranking
+                .inTurn()
+                .filter(member -> isCandidate(member) && route.ranking.isClean(member))
+                .sorted(Comparator.comparing(member -> route.existingLink(member) == null))
+                .toList();
+        for (int member : candidates) {
+            if (!isFull() && (isCalm || route.existingLink(member) != null)) {
+                add(member);
+            }
+        }
+        if (!isCalm) {
+            fillLater();
+        }
+    }
+
+    /** When all are down, home is tried far more often than the rest, or most clients would have to move again afterwards. */
+    void onRefusedBy(int member) {
+        if (member == route.members.home()) {
+            redial.setIn(QUIET_MICROS + scheduler.random().nextLong(QUIET_MICROS) + route.delay.ownDelayMicros());
+        }
+    }
+
+    private void redial() {
+        int home = route.members.home();
+        if (route.current() == null && route.isWaitedOn() && isCandidate(home) && !route.ranking.isLiar(home)) {
+            add(home);
+        }
+    }
+
+    private Link add(int member) {
+        route.ranking.onTried(member);
+        Link link = route.linkTo(member);
+        links.add(link);
+        link.standBy();
+        return link;
+    }
+
+    /** The member that was in use stays as the last standby if there is room, so that going back needs no handshake. */
+    void keep(Link left) {
+        if (isFull()) {
+            left.close();
+        } else {
+            left.onLeft();
+            links.add(left);
+        }
+    }
+
+    void onMoved() {
+        links().forEach(Link::standBy);
+        fill.cancel();
+        fillLater();
     }
 
     /** A standby to hedge with, and if possible not the one that has failed to help. It connects if need be, and if it may. */
@@ -67,8 +148,13 @@ public final class Standbys {
                 return link;
             }
         }
-        // If f standbys are no help the exchange is probably overloaded, though other slices may be making progress.
-        boolean isTooSoon = areEnough() && scheduler.now() - connectedAtMicros < TIMEOUT_MICROS;
+        // If f standbys are no help the exchange is probably overloaded. If slices do get through, it surely is.
+        boolean isOverloaded = scheduler.now() - progressAtMicros < TIMEOUT_MICROS
+                && !route.isSilent()
+                && links.stream().allMatch(Standbys::isHopeful);
+        boolean isTooSoon = areEnough()
+                && (scheduler.now() - connectedAtMicros < TIMEOUT_MICROS
+                        || (isOverloaded && ++roundsInVain % ROUNDS_PER_HANDSHAKE != 0));
         Link recruited = isTooSoon ? null : recruit();
         return recruited != null || !isFull()
                 ? recruited
@@ -100,13 +186,10 @@ public final class Standbys {
                     links.stream().filter(link -> !isHopeful(link)).findFirst().orElse(links.get(0));
             dismissed.close();
         }
-        route.ranking.onTried(member);
         fruitless = Math.min(fruitless + 1, MAX_DOUBLINGS);
         connectedAtMicros = scheduler.now();
         jitter = 1 + scheduler.random().nextDouble() / 2;
-        Link link = route.linkTo(member);
-        links.add(link);
-        return link;
+        return add(member);
     }
 
     /** How long until it may connect again. */
@@ -127,7 +210,7 @@ public final class Standbys {
                     ? Math.min(RETRY_MICROS << fruitless >> 1, TIMEOUT_MICROS) + route.delay.ownDelayMicros()
                     : route.delay.patienceMicros() / 2;
         }
-        return isHomesTurn && route.current() == null ? FIRST_PAUSE_MICROS : backOff(FIRST_PAUSE_MICROS, RETRY_MICROS);
+        return backOff(FIRST_PAUSE_MICROS, RETRY_MICROS);
     }
 
     private long backOff(long firstMicros, long longestMicros) {
@@ -135,15 +218,8 @@ public final class Standbys {
     }
 
     private @Nullable Integer nextMember() {
-        // When all are down, home gets the first word each time, or most clients would have to move again afterwards.
         int home = route.members.home();
-        isHomesTurn = !isHomesTurn
-                && route.current() == null
-                && !route.members.isHomeOnly()
-                && fruitless >= route.members.all().size()
-                && isCandidate(home)
-                && !route.ranking.isLiar(home);
-        return isHomesTurn || (route.current() == null && route.ranking.isClean(home) && isCandidate(home))
+        return route.current() == null && route.ranking.isClean(home) && isCandidate(home)
                 ? Integer.valueOf(home)
                 : route.ranking.inTurn().filter(this::isCandidate).findFirst().orElse(null);
     }
@@ -162,5 +238,6 @@ public final class Standbys {
 
     void onProgress() {
         fruitless = 0;
+        progressAtMicros = scheduler.now();
     }
 }
