@@ -28,6 +28,13 @@ only every 100 ms. With 25 ms, a lying standby could have taken such a publisher
   that. It now waits 0.2 s first.
 - A client that was short of CPU, or whose members all refused it, opened standbys in the middle of its trouble. It now waits for calm.
 
+## The start of a client
+
+Apps were advised to call `topic` early, which connects to all seven members. It must, since it rules out a topic that a recovery has lost.
+A publisher needs no such assurance, so `prepareToPublish` leaves it out. The check of the app's clock took three connections, and a recent
+certified batch now stands in for it until the standbys are open. Signed answers that the home relays for a quorum, and a proof of one
+topic in place of a replay of the governance log, were not built.
+
 ## What was kept
 
 The cases for a silent member in `PublishHedge` and `Witness` stay. No node sends a notice when only the path between a client and its

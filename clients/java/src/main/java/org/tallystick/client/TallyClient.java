@@ -228,7 +228,12 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().placementOf(partition));
     }
 
-    /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */
+    /** Spares the first message to this topic the wait for the connection and the governance log. It takes one connection. */
+    public CompletableFuture<Void> prepareToPublish(String topic) {
+        return call(() -> driver.engine.prepareToPublish(topic));
+    }
+
+    /** Finds a topic, and asks all members whether a recovery has lost it. An app that only publishes needs no more than {@link #prepareToPublish}. */
     public CompletableFuture<Topic> topic(String name) {
         return call(() -> driver.engine.topic(name));
     }

@@ -166,16 +166,21 @@ public final class ClientEngine {
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
-        topics.findKept(
-                name,
-                routes.requestDeadline(),
-                topic -> {
-                    // Seven key agreements, which would otherwise fall to the first message.
-                    topic.groups().forEach(signer::tagKeys);
-                    result.complete(topic);
-                },
-                result::completeExceptionally);
+        topics.findKept(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
         return result;
+    }
+
+    /** Like {@link #topic}, but asks no quorum whether a recovery has lost it. Such a topic takes no message. */
+    public CompletableFuture<Void> prepareToPublish(String name) {
+        var result = new CompletableFuture<Topic>();
+        topics.find(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
+        return result.thenRun(() -> {});
+    }
+
+    private void onFound(Topic topic, CompletableFuture<Topic> result) {
+        // Seven key agreements, which would otherwise fall to the first message.
+        topic.groups().forEach(signer::tagKeys);
+        result.complete(topic);
     }
 
     /** Completes with the roster once the group is in it. */

@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
@@ -14,12 +15,50 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.wire.ToClient;
 
 /** What a client with default options needs before its first message. */
 class StartOfAClientTest {
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final App app = exchange.app();
     private final PublisherEngine publisher = app.engine.newPublisher(PublisherOptions.DEFAULT);
+
+    @Test
+    void theFirstMessageToAPartitionThatIsInUseTakesOneConnection() {
+        exchange.write(ScriptedExchange.FIRST_ID, "earlier");
+        exchange.runFor(600_000);
+        exchange.await(app.engine.prepareToPublish(TOPIC));
+        exchange.await(publisher.send(text("first")));
+        assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+
+        exchange.runFor(60_000);
+        assertThat(exchange.connectionsAccepted()).as("with the standbys").isEqualTo(3);
+    }
+
+    @Test
+    void aHomeCannotVouchForAWrongClockWithAnOldBatch() {
+        exchange.write(ScriptedExchange.FIRST_ID, "earlier");
+        app.clockErrorMillis = 86_400_000;
+        exchange.home().says = truth -> truth instanceof ToClient.ClockReading reading
+                ? new ToClient.ClockReading(reading.id(), reading.dateMillis() + app.clockErrorMillis)
+                : truth;
+        exchange.runFor(1);
+        publisher.send(text("first"));
+        exchange.runFor(60_000);
+
+        assertThat(exchange.slicesReceived()).isZero();
+    }
+
+    @Test
+    void thatThereIsNoSuchTopicStillTakesAQuorum() {
+        exchange.home().hidesNewBatchesOf(Catalog.GOVERNANCE_PARTITION);
+        exchange.createTopic("hidden", 1);
+        exchange.await(app.engine.prepareToPublish("hidden"));
+
+        assertThatThrownBy(() -> exchange.await(app.engine.prepareToPublish("unknown")))
+                .hasMessageContaining("according to a quorum");
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
