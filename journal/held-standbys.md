@@ -19,6 +19,20 @@ A notice to every connection is about 7,400 writes at each node at full size, of
 names its member in `StandBy`. The wait stayed at 100 ms and two round trips, because a node that holds a publisher back sends a pong
 only every 100 ms. With 25 ms, a lying standby could have taken such a publisher away.
 
+## What it gains
+
+These are single runs on pinned processes, at 25,000 messages a second with data in memory. They had the held standbys and the notices,
+and none of the later changes to redialling or to the start of a client.
+
+| | One frozen, before | After | Two frozen, before | After |
+|---|---|---|---|---|
+| The first, half and all of the publishers have moved, ms | 156, 561, 4,402 | 202, 249, 327 | 38, 521, 3,862 | 186, 243, 461 |
+| Slowest message, ms | 782 | 799 | 672 | 569 |
+| Rise of the others' p99 | 5.7 times | 2.8 | 3.8 | 1.7 |
+| Slowest message after the return, ms | | | 324 | 145 |
+
+The calm median went from 24.8 to 23.9 ms. The slowest message hardly gained, so the goal of 300 ms is still missed.
+
 ## What went wrong on the way
 
 - A node acknowledges every slice of a publisher that has once used a connection. One hedge on a held standby would have doubled that
