@@ -33,7 +33,8 @@ public final class GovernanceApp {
     public static AppProcess enact(GroupContext context, int proposer, List<Change> changes, Runnable whenEnacted) {
         SimulatedMembers founders = context.founders();
         var motion = new Motion(proposer, context.dice().nextLong(), Retention.UNLIMITED, "", changes);
-        OpenMotion signed = OpenMotion.sign(founders.roster().exchange(), founders.authority(proposer), motion);
+        OpenMotion signed =
+                OpenMotion.sign(founders.roster().exchange(), context.keyring().authority(proposer), motion);
         context.world().trace("office", () -> "proposes " + changes);
         var app = new GovernanceApp(context, proposer, whenEnacted);
         app.submit(adminEngine -> adminEngine.propose(signed));
@@ -58,7 +59,7 @@ public final class GovernanceApp {
         int next = (decision.motion().proposer() + decision.countedVotes().size()) % founders.size();
         submit(adminEngine -> adminEngine.vote(MotionVote.sign(
                 founders.roster().exchange(),
-                founders.authority(next),
+                context.keyring().authority(next),
                 decision.motion().digest(),
                 next,
                 true)));

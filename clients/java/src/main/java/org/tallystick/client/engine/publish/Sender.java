@@ -260,7 +260,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void awaitClocks(Sequencer<PendingMessage> sequencer) {
         if (awaitingClocks.isEmpty()) {
-            ids.askClocksAbout(sequencer.nextPublisher(), route, new ProvenHead(trusted, sequencer.partition), this::onClocks);
+            ids.askClocksAbout(
+                    sequencer.nextPublisher(), route, new ProvenHead(trusted, sequencer.partition), this::onClocks);
         }
         awaitingClocks.add(sequencer);
     }
