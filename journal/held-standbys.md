@@ -19,6 +19,20 @@ A notice to every connection is about 7,400 writes at each node at full size, of
 names its member in `StandBy`. The wait stayed at 100 ms and two round trips, because a node that holds a publisher back sends a pong
 only every 100 ms. With 25 ms, a lying standby could have taken such a publisher away.
 
+## What it gains
+
+These are single runs on pinned processes, at 25,000 messages a second with data in memory. They had the held standbys and the notices,
+and none of the later changes to redialling or to the start of a client.
+
+| | One frozen, before | After | Two frozen, before | After |
+|---|---|---|---|---|
+| The first, half and all of the publishers have moved, ms | 156, 561, 4,402 | 202, 249, 327 | 38, 521, 3,862 | 186, 243, 461 |
+| Slowest message, ms | 782 | 799 | 672 | 569 |
+| Rise of the others' p99 | 5.7 times | 2.8 | 3.8 | 1.7 |
+| Slowest message after the return, ms | | | 324 | 145 |
+
+The calm median went from 24.8 to 23.9 ms. The slowest message hardly gained, so the goal of 300 ms is still missed.
+
 ## What went wrong on the way
 
 - A node acknowledges every slice of a publisher that has once used a connection. One hedge on a held standby would have doubled that
@@ -27,6 +41,13 @@ only every 100 ms. With 25 ms, a lying standby could have taken such a publisher
 - At the start of a split the home said "cut off" just before the standbys did, and the client moved twice. The handshake had hidden
   that. It now waits 0.2 s first.
 - A client that was short of CPU, or whose members all refused it, opened standbys in the middle of its trouble. It now waits for calm.
+
+## The start of a client
+
+Apps were advised to call `topic` early, which connects to all seven members. It must, since it rules out a topic that a recovery has lost.
+A publisher needs no such assurance, so `prepareToPublish` leaves it out. The check of the app's clock took three connections, and a recent
+certified batch now stands in for it until the standbys are open. Signed answers that the home relays for a quorum, and a proof of one
+topic in place of a replay of the governance log, were not built.
 
 ## What was kept
 
