@@ -54,8 +54,14 @@ NEW-KAFKA-30 is now wider than it was while it was open: four tests in which a r
 
 Since an ID may now expire however far ahead, the bar after a lost revocation no longer ends within an hour. Two documents still said that it does.
 
+## The speed work that followed
+
+These were read as they were committed, and nothing was found: prefetching in the core, the one function that judges a slice, routine checkpoints that wait for a proposal, the shared threads for peers,
+frames that are applied in the background, commits that are journalled after their quorum, and brief batches that stay in the journal's segments. `FileLifetime`'s margin leaves out the spare time of ageing, which costs only copying.
+
 ## What was not covered
 
 Nothing was found in `ByKey`, the end of amnesia, the replay of level 1, rows across checkpoints and trim points, the stock of rows, app-wide IDs in the nodes, `holdsRegisters`, further ancestors or `RecoveryImport`. All of that was by reading alone.
+One lead was not run. A row of an app-wide ID belongs to the seat, so a new member's app can probably ask for the header of the last write by its predecessor's app of that name. That shows its time and hash, and no record.
 
 The gateway, the library's tables of positions, the JavaScript verifier's other changes and the Spin model were not read. None of the finds was tried on real processes. The simulator's thieves forge no history for a rebuilt node, so it would not have found the first.
