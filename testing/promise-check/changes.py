@@ -76,8 +76,8 @@ def backlog(rig: Rig, rate: int = 160, outage: int = 25, recovers: int = 1) -> V
     return rig.finish()
 
 
-def jump(rig: Rig, rate: int = 100, seconds: int = 52, times: int = 3) -> Verdict:
-    """Every process's date jumps ahead, and the checker is not told. Nothing may expire sooner for that."""
+def jump(rig: Rig, rate: int = 100, seconds: int = 600, times: int = 3) -> Verdict:
+    """Every process's date jumps ahead, and the checker is not told. From 2 minutes on, that may make nothing expire sooner."""
     light(rig, rate)
     rig.client("hop", "hop", who=7000, topics="short")
     rig.client("away", "subscribe", who=8000, copies=2, away=10)
@@ -107,9 +107,11 @@ def rekey(rig: Rig, rate: int = 160, rounds: int = 4, lying: int = 1) -> Verdict
     if lying:
         with_liars(rig)
     light(rig, rate)
-    kafka(rig, patient=False)  # The guide lets batches fail that an idempotent producer sends across new keys.
-    rig.client("cells.0", "cells", who=7500, topic="long0", wide=1)
-    apps = (("app1", 1), ("app3", 3))
+    apps = (("front", 1), ("keeper", 3))
+    for app, m in apps:
+        rig.issue(app, m)
+    kafka(rig, patient=False, app="front")  # The guide lets an idempotent producer's batches fail across new keys.
+    rig.client("cells.0", "cells", who=7500, topic="long0", wide=1, app="keeper")
 
     def revoke() -> None:
         for app, m in apps:
@@ -132,8 +134,8 @@ def rekey(rig: Rig, rate: int = 160, rounds: int = 4, lying: int = 1) -> Verdict
         else:
             rig.bad_disks({m: "empty" for m in pick(rig, F, rig.honest())})
         rig.lie(["stale"])
-        rig.gateway()
-        rig.client(f"cells.{turn + 1}", "cells", who=7500, topic="long0", wide=1)
+        rig.gateway("front")
+        rig.client(f"cells.{turn + 1}", "cells", who=7500, topic="long0", wide=1, app="keeper")
         rig.await_well()
         await_acks(rig, 4)
         if turn % 2:

@@ -17,10 +17,12 @@ def light(rig: Rig, rate: int) -> None:
     await_acks(rig, 17)
 
 
-def kafka(rig: Rig, patient: bool) -> None:
-    rig.gateway()
-    publisher = rig.names[1] + "/app1"
-    rig.client("kafka", "kafka", "KafkaClient", who=3000, topics="kafka", rate="side", publisher=publisher, patient=+patient)
+def kafka(rig: Rig, patient: bool, app: str = "app1") -> None:
+    rig.gateway(app)
+    publisher = f"{rig.names[1]}/{app}"
+    rig.client(
+        "kafka", "kafka", "KafkaClient", who=3000, topics="kafka", rate="side", publisher=publisher, patient=+patient
+    )
     await_acks(rig, 4)
 
 
@@ -90,7 +92,9 @@ def record(rig: Rig, folder: Path, members: Sequence[int] = ALL) -> None:
 def change_node_key(rig: Rig, m: int, on_new_machine: bool) -> None:
     rig.faults["node keys"] += 1
     key, node = rig.folders[m] / f"node-{rig.faults['node keys']}.key", rig.addresses[m]
-    rig.must("keys", "node", "--out", key, "--peer-address", node["peerAddress"], "--client-address", node["clientAddress"])
+    rig.must(
+        "keys", "node", "--out", key, "--peer-address", node["peerAddress"], "--client-address", node["clientAddress"]
+    )
     if not on_new_machine:
         rig.configure(m, nextKeys=key.name)
     others = pick(rig, QUORUM - 1, [other for other in rig.honest() if other != m])

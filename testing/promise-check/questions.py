@@ -63,6 +63,9 @@ def rules(rig: Rig, rate: int = 100) -> Verdict:
     rig.refuses("G19", owner, "topic", "create", "common", *rig.as_app("app1"))
     rig.refuses("G19", "exists", "topic", "create", "common", "--retention", "1s")
     rig.refuses("G7", "namespace", "topic", "create", f"{owner}.other", *rig.as_app("app1"))
+    for name in (f"{owner.title()}.other", f"{owner}_other", f"{owner}-other"):
+        rig.refuses("G19", owner, "topic", "create", name, *rig.as_app("app1"))
+    rig.refuses("G20", "least", "topic", "create", "flood", "--publishers", "*", "--retention-bytes", "1MiB")
 
     number = rig.decide(ALL[: QUORUM - 1], "access", topic, "--readers", f"{owner},{rival}")
     shut_out(rig, "G1", "app1", topic, "may not")
@@ -110,7 +113,9 @@ def gateways(rig: Rig, rate: int = 160) -> Verdict:
     await_acks(rig, 4)
     calm(rig)
     rig.drain(90)
-    read = rig.must("subscribe", "kafka", "--group", "group", "--from-beginning", "--idle", 3, "--json", *rig.as_app("renewed"))
+    read = rig.must(
+        "subscribe", "kafka", "--group", "group", "--from-beginning", "--idle", 3, "--json", *rig.as_app("renewed")
+    )
     rig.expect("K9", not read, read)
     return rig.finish()
 
