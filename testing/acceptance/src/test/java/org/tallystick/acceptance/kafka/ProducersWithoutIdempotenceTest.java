@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.model.Message;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
@@ -100,18 +103,23 @@ class ProducersWithoutIdempotenceTest {
                 .containsExactlyInAnyOrder("before", "pay 4711", "unanswered", "after");
     }
 
-    /** It unpacks to more than the user's share of the memory, and than its allowance for a second. */
-    @Test
-    void aBulkLoadIsSlowedDownByAStallAndNoBatchIsRefused() throws Exception {
-        int batches = 250;
+    /**
+     * It unpacks to more than the user's share of the memory, and than its allowance for a second. Of the large batches, the share has
+     * room for one and a half. So the second is read while memory is to spare, and must then wait.
+     */
+    @ParameterizedTest
+    @CsvSource({"250, 1", "7, 45"})
+    void aBulkLoadIsSlowedDownByAStallAndNoBatchIsRefused(int batches, int documents) throws Exception {
         try (var client = new RawKafkaClient(gatewayRig.port)) {
-            assertThat(client.produce(topic, documentOf(0, Compression.zstd().build())))
+            assertThat(client.produce(
+                            topic, documentsOf(0, documents, Compression.zstd().build())))
                     .isEqualTo("0");
             ActiveFault stall = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
             try {
                 for (int number = 1; number < batches; number++) {
                     client.sendBatch(
-                            topic, documentOf(number, Compression.zstd().build()));
+                            topic,
+                            documentsOf(number, documents, Compression.zstd().build()));
                 }
                 Thread.sleep(1_000);
             } finally {
@@ -119,7 +127,7 @@ class ProducersWithoutIdempotenceTest {
             }
 
             for (int number = 1; number < batches; number++) {
-                assertThat(client.receiveOutcome()).isEqualTo(Integer.toString(number));
+                assertThat(client.receiveOutcome()).isEqualTo(Integer.toString(number * documents));
             }
         }
         gatewayRig.exchange.awaitCurrent();
@@ -129,7 +137,7 @@ class ProducersWithoutIdempotenceTest {
     @Test
     void norIsAnyOfManyProducersThatSendAtOnce() throws Exception {
         var outcomes = new ArrayList<Future<String>>();
-        MemoryRecords document = documentOf(0, Compression.NONE);
+        MemoryRecords document = documentsOf(0, 1, Compression.NONE);
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int n = 0; n < 200; n++) {
                 outcomes.add(threads.submit(() -> {
@@ -152,9 +160,10 @@ class ProducersWithoutIdempotenceTest {
         return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static MemoryRecords documentOf(int number, Compression codec) {
+    private static MemoryRecords documentsOf(int number, int count, Compression codec) {
+        var document =
+                new SimpleRecord(ByteBuffer.allocate(700_000).putInt(number).array());
         return MemoryRecords.withRecords(
-                codec,
-                new SimpleRecord(ByteBuffer.allocate(700_000).putInt(number).array()));
+                codec, Collections.nCopies(count, document).toArray(SimpleRecord[]::new));
     }
 }
