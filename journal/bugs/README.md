@@ -390,6 +390,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-12](bug-ops-12.md) | OPS-12: `tally subscribe` printed raw escapes if its input was not a terminal |
 | [publish-kept-what-windows-adds](publish-kept-what-windows-adds.md) | `tally publish` logged byte order marks and carriage returns, and blamed the wrong line |
 | [saved-proofs-were-not-synced](saved-proofs-were-not-synced.md) | A power cut after exit 0 could take a receipt, evidence or a signed vote |
+| [what-a-revoked-key-did-to-positions](what-a-revoked-key-did-to-positions.md) | What a revoked key had done to positions went unreported, or could not be undone |
 | [a-sender-could-spoil-its-receipt](a-sender-could-spoil-its-receipt.md) | A sender could make the receipt of its own message read as a forgery |
 
 ## Tests, benchmarks and the promise check

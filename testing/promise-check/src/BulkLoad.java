@@ -37,7 +37,10 @@ public final class BulkLoad {
             producer.partitionsFor(TOPIC);
             run.log("BEGUN");
             for (int number = 0; number < run.number("count", 0); number++) {
-                byte[] value = ByteBuffer.allocate(DOCUMENT_BYTES).putInt(who).putInt(number).array();
+                byte[] value = ByteBuffer.allocate(DOCUMENT_BYTES)
+                        .putInt(who)
+                        .putInt(number)
+                        .array();
                 String name = who + " " + number;
                 producer.send(
                         new ProducerRecord<>(TOPIC, number % 2, null, value),

@@ -78,7 +78,9 @@ final class Questions extends NativeClient {
 
     private void sendByKey(Publisher publisher) {
         byte[] key = bytes(1 + random.nextInt(20));
-        Receipt receipt = publisher.send(OutgoingMessage.of(KEYED, bytes(MIB)).withKey(key)).join();
+        Receipt receipt = publisher
+                .send(OutgoingMessage.of(KEYED, bytes(MIB)).withKey(key))
+                .join();
         note("C9", Utils.toPositive(Utils.murmur2(key)) % KEYED_PARTITIONS, receipt.partition());
         var tooLarge = OutgoingMessage.of(KEYED, bytes(MIB + 1));
         note("C3", Failure.TOO_LARGE, outcomeOf(() -> publisher.send(tooLarge).join()));

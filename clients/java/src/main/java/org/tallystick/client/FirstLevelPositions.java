@@ -68,9 +68,7 @@ final class FirstLevelPositions {
         return lowest().thenApply(all -> {
             var rows = new TreeMap<>(all.byGroup);
             rows.keySet().removeIf(group -> !all.kafkaGroups.contains(group) || GroupTable.indexOf(group) != index);
-            return all.registers.contains(TABLE_PREFIX + index)
-                    ? Optional.of(new GroupTable(rows, 0))
-                    : Optional.empty();
+            return all.registers.contains(TABLE_PREFIX + index) ? Optional.of(new GroupTable(rows)) : Optional.empty();
         });
     }
 

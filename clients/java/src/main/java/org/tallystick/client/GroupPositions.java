@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning;
@@ -40,7 +41,7 @@ public final class GroupPositions {
     }
 
     static GroupTable tableOfReader(GroupTable.Row row) {
-        return new GroupTable(Map.of(READER, row), 0);
+        return new GroupTable(Map.of(READER, row));
     }
 
     public Bookmarks bookmarks() {
@@ -93,10 +94,13 @@ public final class GroupPositions {
     /** If both tables have the position, the app's present key need only have saved it in one. */
     private List<Long> formerKeysOf(TopicPartition partition) {
         Bookmark bookmark = bookmarks.byPartition().get(partition);
+        if (bookmark == null) {
+            return Stream.concat(committed.formerWriters().stream(), saved.formerWriters().stream())
+                    .toList();
+        }
         List<Long> keys = null;
         for (GroupTable.Row row : List.of(committed.row(group), saved.row(READER))) {
-            if (bookmark != null
-                    && bookmark.equals(row.bookmarks().byPartition().get(partition))
+            if (bookmark.equals(row.bookmarks().byPartition().get(partition))
                     && (keys == null || row.formerKeysOf(partition).isEmpty())) {
                 keys = row.formerKeysOf(partition);
             }

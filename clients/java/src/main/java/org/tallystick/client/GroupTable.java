@@ -29,7 +29,7 @@ import org.tallystick.ledger.roster.Names;
 public final class GroupTable {
     public static final int COUNT = 8;
 
-    static final GroupTable EMPTY = new GroupTable(Map.of(), 0);
+    static final GroupTable EMPTY = new GroupTable(Map.of());
 
     /** What is stored of a table is packed, and then always fits a message. */
     static final int MAX_BYTES = Limits.MIB;
@@ -112,11 +112,17 @@ public final class GroupTable {
 
     private final Map<String, Row> rows;
     private final long lostAtMillis;
+    private final List<Long> formerWriters;
+
+    GroupTable(Map<String, Row> rows) {
+        this(rows, 0, List.of());
+    }
 
     /** @param lostAtMillis when positions were last found to have expired, or 0 */
-    GroupTable(Map<String, Row> rows, long lostAtMillis) {
+    private GroupTable(Map<String, Row> rows, long lostAtMillis, List<Long> formerWriters) {
         this.rows = rows;
         this.lostAtMillis = lostAtMillis;
+        this.formerWriters = formerWriters;
     }
 
     /** Which of the tables holds a Kafka consumer group. */
@@ -147,8 +153,13 @@ public final class GroupTable {
         return lostAtMillis;
     }
 
+    /** The other keys that have written the table. Each could have cleared any position that it lacks. */
+    List<Long> formerWriters() {
+        return formerWriters;
+    }
+
     GroupTable withLossAt(long timeMillis) {
-        return new GroupTable(rows, timeMillis);
+        return new GroupTable(rows, timeMillis, formerWriters);
     }
 
     /**
@@ -163,10 +174,12 @@ public final class GroupTable {
         var next = new TreeMap<>(rows);
         next.put(group, row);
         if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
-            return Optional.of(new GroupTable(next, lostAtMillis));
+            return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
         }
         next.values().removeIf(other -> row.usedAtMillis - other.usedAtMillis > LEAST_IDLE_MILLIS);
-        return bytesOf(next) <= MAX_BYTES ? Optional.of(new GroupTable(next, row.usedAtMillis)) : Optional.empty();
+        return bytesOf(next) <= MAX_BYTES
+                ? Optional.of(new GroupTable(next, row.usedAtMillis, formerWriters))
+                : Optional.empty();
     }
 
     private static long bytesOf(Map<String, Row> rows) {
@@ -186,7 +199,7 @@ public final class GroupTable {
         var next = new TreeMap<>(rows);
         groups.forEach(group -> next.computeIfPresent(
                 group, (any, row) -> new Row(timeMillis, row.bookmarks, row.formerKeys, row.bytes)));
-        return new GroupTable(next, lostAtMillis);
+        return new GroupTable(next, lostAtMillis, formerWriters);
     }
 
     /** Whoever wrote a table could put anything in it, so these keys count for every position, whatever the table says of that. */
@@ -198,15 +211,18 @@ public final class GroupTable {
         next.replaceAll((group, row) -> {
             var formerKeys = new HashMap<TopicPartition, List<Long>>();
             for (TopicPartition partition : row.bookmarks.byPartition().keySet()) {
-                var all = new ArrayList<>(row.formerKeysOf(partition));
-                all.removeAll(keys);
-                all.addAll(keys);
-                formerKeys.put(
-                        partition, List.copyOf(all.subList(Math.max(0, all.size() - MAX_FORMER_KEYS), all.size())));
+                formerKeys.put(partition, latestOf(row.formerKeysOf(partition), keys));
             }
             return new Row(row.usedAtMillis, row.bookmarks, formerKeys, row.bytes);
         });
-        return new GroupTable(next, lostAtMillis);
+        return new GroupTable(next, lostAtMillis, latestOf(formerWriters, keys));
+    }
+
+    private static List<Long> latestOf(List<Long> earlierKeys, List<Long> laterKeys) {
+        var all = new ArrayList<>(earlierKeys);
+        all.removeAll(laterKeys);
+        all.addAll(laterKeys);
+        return List.copyOf(all.subList(Math.max(0, all.size() - MAX_FORMER_KEYS), all.size()));
     }
 
     /** Its size depends on what differs, and not on what the tables hold. */
@@ -214,7 +230,10 @@ public final class GroupTable {
         var changed = new TreeSet<>(rows.keySet());
         changed.addAll(earlier.rows.keySet());
         changed.removeIf(group -> Objects.equals(rows.get(group), earlier.rows.get(group)));
-        var out = new ByteWriter().i64(lostAtMillis).u32(changed.size());
+        List<Long> newWriters = formerWriters.equals(earlier.formerWriters) ? List.of() : formerWriters;
+        var out = new ByteWriter().i64(lostAtMillis).u8(newWriters.size());
+        newWriters.forEach(out::i64);
+        out.u32(changed.size());
         for (String group : changed) {
             out.string(group).bool(hasRowOf(group));
             if (hasRowOf(group)) {
@@ -227,6 +246,7 @@ public final class GroupTable {
     GroupTable withChanges(byte[] changes) {
         return ByteReader.decode(changes, in -> {
             long lostAt = in.u64();
+            List<Long> writers = latestOf(formerWriters, in.repeat(in.u8(), ByteReader::i64));
             var next = new TreeMap<>(rows);
             for (int count = in.u32(); count > 0; count--) {
                 String group = in.string(Limits.KIB);
@@ -236,7 +256,7 @@ public final class GroupTable {
                     next.remove(group);
                 }
             }
-            return new GroupTable(next, lostAt);
+            return new GroupTable(next, lostAt, writers);
         });
     }
 }

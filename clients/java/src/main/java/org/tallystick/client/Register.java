@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -125,8 +126,21 @@ public final class Register implements AutoCloseable {
     /** Like {@link #latest}, for a process that is not about to write. It creates no topic. */
     CompletableFuture<Version> peek() {
         return ifTopicExists(
-                partition -> client.lastWriteOf(partition, id).thenApply(last -> versionOf(last, this::versionOf)),
+                partition -> lastWriteIn(partition).thenApply(last -> versionOf(last, this::versionOf)),
                 Version.withoutValue(0));
+    }
+
+    /** A revoked key's message under this ID and another name counts as expired, or it would shut the app out for good. */
+    private CompletableFuture<LastWrite> lastWriteIn(TopicPartition partition) {
+        return client.lastWriteOf(partition, id).thenCompose(last -> {
+            List<Long> keys = last.message()
+                    .filter(receipt -> !Arrays.equals(key, receipt.content().key()))
+                    .map(receipt -> FormerKeys.of(writerOf(receipt), client))
+                    .orElse(List.of());
+            return FormerKeys.revokedAmong(Set.copyOf(keys), client)
+                    .thenApply(
+                            revoked -> revoked.isEmpty() ? last : new LastWrite(last.nextSequence(), Optional.empty()));
+        });
     }
 
     /** Like {@link #countWrites}, but it creates no topic, and costs a {@link #replace} that follows nothing. */
@@ -264,10 +278,7 @@ public final class Register implements AutoCloseable {
 
     /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
-        return latest(
-                        countWrites(),
-                        () -> partition().thenCompose(partition -> client.lastWriteOf(partition, id)),
-                        this::versionOf)
+        return latest(countWrites(), () -> partition().thenCompose(this::lastWriteIn), this::versionOf)
                 .thenApply(this::follow);
     }
 
@@ -359,8 +370,12 @@ public final class Register implements AutoCloseable {
                 receipt.timeMillis(),
                 receipt.proof().batch().recovery(),
                 valueOf(receipt),
-                new Credential(
-                        receipt.publisher().app(), receipt.proof().authorship().issuerSignature()));
+                writerOf(receipt));
+    }
+
+    private static Credential writerOf(Receipt receipt) {
+        return new Credential(
+                receipt.publisher().app(), receipt.proof().authorship().issuerSignature());
     }
 
     synchronized Publisher publisher() {

@@ -10,7 +10,7 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
     public enum Reason {
         /** They have no position, and any that they had has expired. */
         EXPIRED,
-        /** A key that has since been revoked saved their positions last, or could have changed them afterwards. */
+        /** A key that has since been revoked saved their positions last, or could have changed or cleared them afterwards. */
         REVOKED_KEY
     }
 
@@ -30,9 +30,9 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
                 "No position is saved in " + names + ". Any that the group had there has expired, because it was"
                         + " not used for too long. A start at the end skips what has been published since.";
             case REVOKED_KEY ->
-                "The position in " + names + " was last saved under a key that has since been revoked. If that"
-                        + " key was stolen, the thief may have moved it past unread messages. Compare it with what the app has"
-                        + " processed.";
+                "The position in " + names + ", or the lack of one, was last saved under a key that has since been"
+                        + " revoked. If that key was stolen, the thief may have cleared it, or moved it past unread messages."
+                        + " Compare it with what the app has processed.";
         };
     }
 }

@@ -11,9 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +24,9 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.ClientRuntime;
+import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
+import org.tallystick.client.PositionStore;
 import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
@@ -220,6 +224,35 @@ class LastingPositionsTest {
     }
 
     @Test
+    void soIsAPositionThatARevokedKeyMayHaveCleared() {
+        TallyClient thief = newKeys(0, "cleared");
+        TallyClient fresh = newKeys(0, "cleared");
+        Topic topic = topic(thief, "cleared", 1);
+        var partition = new TopicPartition("cleared", 0);
+        commitAsAGateway(thief, Map.of(partition, Optional.of(new Bookmark(0, null, ""))));
+        publish(fresh, "cleared", "unread");
+        commitAsAGateway(thief, Map.of(partition, Optional.empty()));
+        commitAsAGateway(fresh, Map.of());
+        revoke(thief, fresh);
+
+        resume(fresh, topic, Start.end());
+        resume(fresh, topic, Start.end());
+
+        assertThat(warnings).containsExactly(new PositionWarning(Reason.REVOKED_KEY, List.of(partition)));
+    }
+
+    private static void commitAsAGateway(TallyClient client, Map<TopicPartition, Optional<Bookmark>> changes) {
+        try (var store = PositionStore.ofKafkaGroups(client, GroupTable.indexOf("billing"));
+                var reader = PositionStore.ofReader(client, "billing")) {
+            GroupTable saved = reader.readPositions().join();
+            store.takeOver(last -> new GroupPositions("billing", last.table(), saved)
+                            .afterCommit(changes, last.timeMillis())
+                            .orElseThrow())
+                    .join();
+        }
+    }
+
+    @Test
     void aThiefWhoSpoilsTheRegisterShutsNobodyOutOnceItsKeyIsRevoked() {
         TallyClient thief = newKeys(0, "spoilt");
         TallyClient fresh = newKeys(0, "spoilt");
@@ -232,6 +265,36 @@ class LastingPositionsTest {
         revoke(thief, fresh);
 
         assertFails(Failure.POSITION_EXPIRED, () -> resume(fresh, topic, Start.end()));
+        resume(fresh, topic, Start.earliest());
+        assertThat(warnings).map(PositionWarning::reason).containsExactly(Reason.EXPIRED);
+    }
+
+    @Test
+    void norDoesOneWhoPublishesSomethingElseUnderTheRegistersId() {
+        TallyClient thief = newKeys(0, "misnamed");
+        TallyClient fresh = newKeys(0, "misnamed");
+        Topic topic = topic(thief, "misnamed", 1);
+        thief.savedPositions("billing").save(at("misnamed", 0)).join();
+        Subscriber registers = thief.newSubscriber();
+        registers
+                .subscribe(Register.topicOf(exchange.roster().memberName(0)), Start.beginning())
+                .join();
+        Message write = Stream.generate(() -> registers.poll(Duration.ofSeconds(1)))
+                .flatMap(List::stream)
+                .filter(message -> message.publisherApp().equals("misnamed"))
+                .findFirst()
+                .orElseThrow();
+        var itsId = PublisherOptions.DEFAULT.withId(
+                write.publisher().instance(), write.publisher().expiresAtMillis());
+        try (var publisher = thief.newPublisher(itsId)) {
+            publisher
+                    .send(OutgoingMessage.ofText(write.topic(), "no key").withPartition(write.partition()))
+                    .join();
+        }
+        assertFails(Failure.SEQUENCE_CONFLICT, () -> resume(fresh, topic, Start.earliest()));
+
+        revoke(thief, fresh);
+
         resume(fresh, topic, Start.earliest());
         assertThat(warnings).map(PositionWarning::reason).containsExactly(Reason.EXPIRED);
     }
