@@ -1,7 +1,8 @@
 """Stories of one great change each: a loss, a recovery, a leap of the clocks, an app's new keys, a new release."""
 import re, shutil, signal
 from time import sleep
-from operators import TOPICS, await_acks, await_line, calm, enact, kafka, light, lines, record, recover, report, sign
+from operators import TOPICS, await_acks, await_line, calm, kafka, light, lines, read_lines
+from operators import enact, record, recover, report, sign
 from rig import Rig, Verdict, ALL, F, QUORUM
 from scenarios import pick, with_liars
 
@@ -42,8 +43,8 @@ def loss(rig: Rig, rate: int = 100) -> Verdict:
     rig.expect("R7", code > 0 and "later" not in re.findall(r"^(\w+) \d+$", text, re.M), f"code {code}: {text}")
     sleep(10)
     for _ in range(3):
-        read = rig.must("subscribe", "ledger", "--from-beginning", "--max", 13)
-        rig.expect("R7", "".join(re.findall(r"^\w+ \d+\n", read, re.M)) == lines("kept", 5) + lines("later", 8), read)
+        read = read_lines(rig, "ledger", "--from-beginning", "--max", 13)
+        rig.expect("R7", read == lines("kept", 5) + lines("later", 8), read)
     rig.must("verify", "lost", "--roster", rig.roster)
     rig.refuses("E11", ".", "anchor", next((rig.dir / "lost").iterdir()))
     rig.kill(absent)
@@ -187,7 +188,7 @@ def upgrade(rig: Rig, rate: int = 160, recovers: int = 1, clean: int = 0) -> Ver
     rig.client("late", "subscribe", who=2000, copies=2)
     rig.client("hop", "hop", who=7000, topics="long.*|short|kafka")
     rig.must("publish", "ledger", "--receipts", "receipts", *rig.as_app("app2"), stdin=lines("after", 5))
-    read = rig.must("subscribe", "ledger", "--group", "billing", "--max", 7, "--idle", 30)
+    read = read_lines(rig, "ledger", "--group", "billing", "--max", 7, "--idle", 30)
     rig.expect("U2", read == "before 3\nbefore 4\n" + lines("after", 5), read)
     rig.must("verify", "receipts", "--roster", rig.roster)
     rig.must("audit", "before.export", "--roster", rig.roster)

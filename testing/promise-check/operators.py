@@ -1,4 +1,5 @@
 """What the members' operators and apps do by the guides, for the stories to put together."""
+import re
 from pathlib import Path
 from time import sleep
 from typing import Any, Sequence
@@ -51,6 +52,11 @@ def calm(rig: Rig) -> None:
 
 def lines(word: str, count: int) -> str:
     return "".join(f"{word} {number}\n" for number in range(count))
+
+
+def read_lines(rig: Rig, *arguments: Any) -> str:
+    """Those of `lines` that `tally subscribe` prints, without its notices."""
+    return "".join(re.findall(r"^\w+ \d+\n", rig.must("subscribe", *arguments), re.M))
 
 
 def report(rig: Rig, number: int, members: Sequence[int]) -> Path:

@@ -1,7 +1,7 @@
 """Stories that ask directly for promises about evidence, governance, the gateway and the library, under a light load."""
 import json, re, signal
 from time import sleep
-from operators import await_acks, await_line, calm, kafka, light, lines
+from operators import await_acks, await_line, calm, kafka, light, lines, read_lines
 from rig import Rig, Verdict, ALL, F, QUORUM
 from scenarios import pick, with_liars
 
@@ -85,7 +85,7 @@ def rules(rig: Rig, rate: int = 100) -> Verdict:
         code, text = rig.outcome(f"reader-{app}", 30)
         rig.expect(promise, code > 0 and "later 0" not in text, f"code {code}: {text}")
         shut_out(rig, promise, app, topic, words)
-    read = rig.must("subscribe", topic, "--from-beginning", "--idle", 3)
+    read = read_lines(rig, topic, "--from-beginning", "--idle", 3)
     rig.expect("G4", read == lines("secret", 2) + lines("later", 2), read)
     rig.must("proposal", "verify")
     return rig.finish()
@@ -116,7 +116,7 @@ def gateways(rig: Rig, rate: int = 160) -> Verdict:
     read = rig.must(
         "subscribe", "kafka", "--group", "group", "--from-beginning", "--idle", 3, "--json", *rig.as_app("renewed")
     )
-    rig.expect("K9", not read, read)
+    rig.expect("K9", not re.search("^{", read, re.M), read)
     return rig.finish()
 
 

@@ -2,7 +2,7 @@
 import threading
 from time import sleep
 from typing import Callable
-from operators import calm, change_node_key, light, lines, record, recover, report
+from operators import calm, change_node_key, light, lines, read_lines, record, recover, report
 from rig import Rig, Verdict, ALL, F, QUORUM
 from scenarios import LIES, Mixed, pick, with_liars
 
@@ -112,7 +112,7 @@ class Clerk:
         rig = self.rig
         rig.expect("O15", 0 in self.codes.values(), "no `tally publish` succeeded")
         for topic, code in self.codes.items():
-            read = rig.must("subscribe", topic, "--from-beginning", "--idle", 2)
+            read = read_lines(rig, topic, "--from-beginning", "--idle", 2)
             rig.expect("O15", lines(topic, 20).startswith(read) if code else read == lines(topic, 20), read)
             if not code:
                 rig.must("anchor", *(rig.dir / topic).iterdir())
