@@ -125,6 +125,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) | The node and the simulator share their wiring and their lies. | Holds |
 | [cycles-and-one-rate-limiter](cycles-and-one-rate-limiter.md) | Packages form no cycles, and no two classes share a name. | Holds |
 | [how-long-the-check-takes](how-long-the-check-takes.md) | What the check runs, and how long that takes. | Amended by [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) |
+| [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Holds |
 | [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Holds |
 
 ## Testing and attacks
@@ -195,6 +196,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-third-promise-check](the-third-promise-check.md) | The third promise check |
 | [the-eighth-reading-of-the-core](the-eighth-reading-of-the-core.md) | The eighth reading of the safety core |
 | [the-ninth-reading-of-the-core](the-ninth-reading-of-the-core.md) | The ninth reading of the safety core |
+| [the-eleventh-reading-of-the-core](the-eleventh-reading-of-the-core.md) | The eleventh reading of the safety core |
 | [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |
 | [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |
 | [the-sixth-promise-check](the-sixth-promise-check.md) | The sixth promise check |
