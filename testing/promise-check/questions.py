@@ -1,6 +1,7 @@
 """Stories that ask directly for promises about evidence, governance, the gateway and the library, under a light load."""
 import json, re, signal
 from time import sleep
+from typing import Sequence
 from operators import await_acks, await_line, calm, kafka, light, lines, read_lines
 from rig import Rig, Verdict, ALL, F, QUORUM
 from scenarios import pick, with_liars
@@ -120,24 +121,20 @@ def gateways(rig: Rig, rate: int = 160) -> Verdict:
     return rig.finish()
 
 
-def bulk(rig: Rig, rate: int = 50, producers: int = 3, count: int = 1000, heap: int = 512) -> Verdict:
-    """Producers that are not idempotent load far more than the gateway's memory, through stalls that are shorter than their timeouts."""
-    light(rig, rate)
-    rig.must("topic", "create", "bulk", "--partitions", 2, *rig.as_app("app1"))
-    rig.lasting.add("gateway")
-    rig.background("gateway", "gateway", *rig.as_app("app1"), heap=f"{heap}m")
-    await_line(rig, "gateway", "ready")
-    loader = rig.client("bulk", "bulk", "BulkLoad", producers=producers, count=count)
-    await_line(rig, "bulk", "BEGUN")
-    for seconds in (3, 12, 3, 9):
-        if "LOADED" in (rig.dir / "bulk.log").read_text():
+def load_through(rig: Rig, stalls: Sequence[int], flights: int, producers: int, count: int) -> None:
+    name = f"bulk{flights}"
+    rig.must("topic", "create", name, "--partitions", 2, *rig.as_app("app1"))
+    loader = rig.client(name, "bulk", "BulkLoad", flights=flights, producers=producers, count=count)
+    await_line(rig, name, "BEGUN")
+    for seconds in stalls:
+        if "LOADED" in (rig.dir / f"{name}.log").read_text():
             rig.violation("NOT_PROVOKED", "the load was over before the last stall")
             break
         rig.freeze(pick(rig, F + 1), seconds)
-        before = (rig.dir / "bulk.log").read_text().count("ACKED")
-        while loader.poll() is None and (rig.dir / "bulk.log").read_text().count("ACKED") < before + count // 5:
+        before = (rig.dir / f"{name}.log").read_text().count("ACKED")
+        while loader.poll() is None and (rig.dir / f"{name}.log").read_text().count("ACKED") < before + count // 5:
             sleep(0.05)
-    code, text = rig.outcome("bulk", 300)
+    code, text = rig.outcome(name, 300)
     rig.expect("K15", code == 0 and "FAILED" not in text, f"code {code}: {re.findall('FAILED.*', text)[:3]}")
     for producer in range(producers):
         for partition in (0, 1):
@@ -145,6 +142,17 @@ def bulk(rig: Rig, rate: int = 50, producers: int = 3, count: int = 1000, heap: 
             wrong = [(before, after) for before, after in zip([partition - 2, *logged], logged) if after != before + 2]
             detail = f"producer {producer} has {len(logged)} in partition {partition}, with the steps {wrong[:10]}"
             rig.expect("K15", logged == list(range(partition, count, 2)), detail)
+
+
+def bulk(rig: Rig, rate: int = 50, producers: int = 3, count: int = 1000, heap: int = 512) -> Verdict:
+    """Producers that are not idempotent load far more than the gateway's memory, through stalls that are shorter than their timeouts."""
+    light(rig, rate)
+    rig.lasting.add("gateway")
+    rig.background("gateway", "gateway", *rig.as_app("app1"), heap=f"{heap}m")
+    await_line(rig, "gateway", "ready")
+    load_through(rig, (3, 3, 3, 3), 1000, producers, count)
+    # After 5 s batches are refused. Kafka's Java client sends them again in reverse, so it may have only one under way.
+    load_through(rig, (3, 12, 3, 9), 1, producers, count)
     return rig.finish()
 
 

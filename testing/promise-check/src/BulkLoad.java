@@ -9,7 +9,7 @@ import org.apache.kafka.common.serialization.*;
 
 /** Kafka producers that are not idempotent send numbered documents as fast as they can. It prints their answers, and then the log. */
 public final class BulkLoad {
-    private static final String GATEWAY = "127.0.0.1:9092", TOPIC = "bulk";
+    private static final String GATEWAY = "127.0.0.1:9092";
     private static final int DOCUMENT_BYTES = 50_000;
 
     public static void main(String[] args) throws Exception {
@@ -24,17 +24,21 @@ public final class BulkLoad {
         printLog(run);
     }
 
+    private static String topicOf(Run run) {
+        return run.text("name", "");
+    }
+
     /** Of each three, one packs its batches, and one wants no answers. */
     private static void load(Run run, int who) {
         Map<String, Object> settings = Map.ofEntries(
                 Map.entry("bootstrap.servers", GATEWAY),
                 Map.entry("enable.idempotence", false),
-                Map.entry("max.in.flight.requests.per.connection", 1000),
+                Map.entry("max.in.flight.requests.per.connection", run.number("flights", 1)),
                 Map.entry("batch.size", 500_000),
                 Map.entry("compression.type", who % 3 == 0 ? "lz4" : "none"),
                 Map.entry("acks", who % 3 == 2 ? "0" : "all"));
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
-            producer.partitionsFor(TOPIC);
+            producer.partitionsFor(topicOf(run));
             run.log("BEGUN");
             for (int number = 0; number < run.number("count", 0); number++) {
                 byte[] value = ByteBuffer.allocate(DOCUMENT_BYTES)
@@ -43,7 +47,7 @@ public final class BulkLoad {
                         .array();
                 String name = who + " " + number;
                 producer.send(
-                        new ProducerRecord<>(TOPIC, number % 2, null, value),
+                        new ProducerRecord<>(topicOf(run), number % 2, null, value),
                         (result, error) -> run.log(
                                 error != null
                                         ? "FAILED " + name + " " + error
@@ -58,7 +62,7 @@ public final class BulkLoad {
                 Map.<String, Object>of("bootstrap.servers", GATEWAY, "auto.offset.reset", "earliest"),
                 new ByteArrayDeserializer(),
                 new ByteArrayDeserializer())) {
-            consumer.assign(List.of(new TopicPartition(TOPIC, 0), new TopicPartition(TOPIC, 1)));
+            consumer.assign(List.of(new TopicPartition(topicOf(run), 0), new TopicPartition(topicOf(run), 1)));
             for (long heard = run.now(); run.now() < heard + 10_000; ) {
                 for (var record : consumer.poll(Duration.ofMillis(500))) {
                     var value = ByteBuffer.wrap(record.value());
