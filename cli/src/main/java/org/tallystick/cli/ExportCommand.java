@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
@@ -20,6 +21,7 @@ import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.AppId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,11 +71,19 @@ final class ExportCommand implements Callable<Integer> {
         if (first < 0 || last < first || allowedExtra < 0) {
             throw new CommandException("Offsets and --allow-extra count from 0, and --to cannot be below --from.");
         }
-        try (TallyClient client = profile.connect()) {
+        ClientProfile reader = profile.read();
+        AppId app = reader.credential().app();
+        try (TallyClient client = profile.connect(reader)) {
             Topic found = TopicArguments.find(client, topic, partition);
             if (partition == null && found.partitionCount() > 1) {
                 throw new CommandException(
                         "The topic has " + found.partitionCount() + " partitions. Choose one with --partition.");
+            }
+            String member = client.roster().memberName(app.member());
+            if (!found.access().readers().includes(member, app.name())) {
+                throw new CommandException(
+                        "Nothing was written, because " + member + "/" + app.name() + " may not read " + topic
+                                + ". Its readers are " + found.access().readers() + ".");
             }
             int index = Objects.requireNonNullElse(partition, 0);
             var log = AuditedLog.of(found, index);

@@ -63,6 +63,8 @@ class TruthfulCommandsTest {
                 .contains("NOT AUDITED  north-port.registers, which customs/default may not read")
                 .doesNotContain("customs.registers", "manifests");
         tally("audit --topic north-port.registers").failedSaying("Nothing was audited", "may not read");
+        tally("export north-port.registers --partition 0 --out closed.export")
+                .failedSaying("Nothing was written, because customs/default may not read");
         assertThat(tally("audit --topic north-port.registers --profile gate.profile")
                         .succeeded()
                         .out())
