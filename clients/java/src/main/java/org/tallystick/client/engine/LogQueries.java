@@ -64,7 +64,7 @@ public final class LogQueries {
         var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
         return checkpoints.thenCombine(
                 askAll(place, () -> new ProvenHead(trusted, place.partition())), (some, heads) -> {
-                    if (some.answers() == 0) {
+                    if (some.answers() == 0 || (heads.heard() == 0 && !heads.isRefused())) {
                         throw some.isRefused() ? refused(place) : tooFew(place);
                     }
                     ProvenCheckpoint checkpoint = some.inquiry();
@@ -354,9 +354,10 @@ public final class LogQueries {
 
     /**
      * @param answers the number of members that answered and know of nothing newer
+     * @param heard the number that answered at all
      * @param isRefused true if more than f members, or all that the client may use, say that the app may not ask that
      */
-    private record Asked<I extends Inquiry>(I inquiry, int answers, boolean isRefused) {}
+    private record Asked<I extends Inquiry>(I inquiry, int answers, int heard, boolean isRefused) {}
 
     /** If enough members answer but some await a certificate, it asks again for as long as a change of leader may take. */
     private <I extends Inquiry> CompletableFuture<Asked<I>> askAll(Place place, Supplier<I> inquiries) {
@@ -384,7 +385,7 @@ public final class LogQueries {
                         .setIn(scheduler.jittered(ClientTimings.QUIET_MICROS));
             } else {
                 int enough = trusted.members.isHomeOnly() ? 1 : trusted.members.maxFaulty() + 1;
-                result.complete(new Asked<>(inquiry, answers, refusing.cardinality() >= enough));
+                result.complete(new Asked<>(inquiry, answers, heard.cardinality(), refusing.cardinality() >= enough));
             }
         });
     }

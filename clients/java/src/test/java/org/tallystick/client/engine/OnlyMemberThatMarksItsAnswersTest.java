@@ -7,7 +7,9 @@ import static org.tallystick.client.engine.ScriptedExchange.HOME;
 
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 
 /** P5: a member that cannot vouch for its disk marks every answer, and can still be read by a client that chooses it alone. */
@@ -31,5 +33,20 @@ class OnlyMemberThatMarksItsAnswersTest {
         assertThat(exchange.await(app.engine.queries().span(FIRST)).possiblyStale())
                 .isTrue();
         exchange.await(app.subscriber().seek(FIRST, Start.end()));
+    }
+
+    @Test
+    void ifItCannotReadItsHeadThenItsCheckpointDoesNotPassForTheEnd() {
+        var exchange = new ScriptedExchange();
+        exchange.write(FIRST_ID, "before");
+        exchange.checkpoint(FIRST_ID, 0);
+        exchange.write(FIRST_ID, "after");
+        exchange.home().says = message -> message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
+                ? new ToClient.Failed(head.id(), FIRST_ID, QueryError.DAMAGED)
+                : message;
+        ScriptedExchange.App app = exchange.app(ClientOptions.DEFAULT.withOnlyMember(HOME));
+
+        assertThat(exchange.failureOf(app.engine.queries().span(FIRST)).failure())
+                .isEqualTo(Failure.UNAVAILABLE);
     }
 }
