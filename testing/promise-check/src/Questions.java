@@ -40,12 +40,13 @@ final class Questions extends NativeClient {
         run.log("ASKED " + promise + "\t" + expected + "\t" + got);
     }
 
-    /** What the call gives, or else its failure. */
+    /** What the call gives, or else its failure. In an outage, the guide lets a gap be the cause of an unknown outcome. */
     private static Object outcomeOf(Supplier<Object> call) {
         try {
             return call.get();
         } catch (CompletionException | ClientException error) {
-            return failureOf(error).failure();
+            ClientException failure = failureOf(error);
+            return failure.isDueTo(Failure.SEQUENCE_GAP) ? Failure.SEQUENCE_GAP : failure.failure();
         }
     }
 
