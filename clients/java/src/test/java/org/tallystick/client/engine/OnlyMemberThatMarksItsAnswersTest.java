@@ -7,7 +7,6 @@ import static org.tallystick.client.engine.ScriptedExchange.HOME;
 
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -46,7 +45,7 @@ class OnlyMemberThatMarksItsAnswersTest {
                 : message;
         ScriptedExchange.App app = exchange.app(ClientOptions.DEFAULT.withOnlyMember(HOME));
 
-        assertThat(exchange.failureOf(app.engine.queries().span(FIRST)).failure())
-                .isEqualTo(Failure.UNAVAILABLE);
+        String outcome = exchange.await(app.engine.queries().span(FIRST).handle((span, error) -> span + " " + error));
+        assertThat(outcome).contains("Too few members answered");
     }
 }
