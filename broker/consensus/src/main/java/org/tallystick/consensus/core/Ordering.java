@@ -50,7 +50,7 @@ final class Ordering {
         this.rules = rules;
         this.vetoes = vetoes;
         this.certification = certification;
-        this.prefetch = new Prefetch(partitions, shared.seat().quorum(), shared.listener());
+        this.prefetch = new Prefetch(shared.listener());
         this.quorum = shared.seat().quorum();
     }
 
@@ -102,7 +102,6 @@ final class Ordering {
         }
         var round = new Round(shared.seat(), clock, proposer, proposal, admitted);
         rounds.open(round);
-        prefetch.read(slotsThatMayMove(round));
         round.forEachOpenSlot(this::place);
         advance(round);
     }
@@ -119,7 +118,6 @@ final class Ordering {
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
         } else if (round.voteCount(vote.phase()).count(signed)) {
-            prefetch.read(slotsThatMayMove(round));
             advance(round);
         }
     }
@@ -216,6 +214,7 @@ final class Ordering {
     }
 
     private void advance(Round round) {
+        prefetchFor(round);
         var proofs = new RoundProofs(round);
         for (Slot slot : round.slots) {
             if (slot != null && mayMove(slot)) {
@@ -225,14 +224,24 @@ final class Ordering {
         proofs.journal(shared.groupCommit());
     }
 
-    private List<Slot> slotsThatMayMove(Round round) {
+    /** Nearly always a round's slots move together, so the first tells which step comes. */
+    private void prefetchFor(Round round) {
         var moving = new ArrayList<Slot>(round.openSlots);
         for (Slot slot : round.slots) {
             if (slot != null && mayMove(slot)) {
                 moving.add(slot);
             }
         }
-        return moving;
+        if (moving.size() < 2) {
+            return;
+        }
+        if (moving.getFirst().votes(Phase.ATTEST) >= quorum) {
+            prefetch.forCertifying(moving);
+        } else if (moving.getFirst().isPrepared) {
+            prefetch.forVoting(moving);
+        } else {
+            prefetch.forPreparing(moving);
+        }
     }
 
     /** Tells from the round alone, as looking at a partition is what takes time. */

@@ -1,10 +1,8 @@
 package org.tallystick.consensus.core;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.proof.Phase;
 
 /**
  * Reads what a round's next step will need, so that it is in the processor's cache by then. It changes nothing, and nothing depends on
@@ -19,67 +17,46 @@ final class Prefetch {
         long read(Partition partition, Slot slot);
     }
 
-    private final Partitions partitions;
-    private final int quorum;
-    private final List<Pass> toPrepare;
-    private final List<Pass> toCommit;
-    private final List<Pass> toAttest;
-    private final List<Pass> toCertify;
+    private final CoreListener listener;
 
     /** Keeps the compiler from leaving the reads out. */
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
-    Prefetch(Partitions partitions, int quorum, CoreListener listener) {
-        this.partitions = partitions;
-        this.quorum = quorum;
-        Pass ranks = (partition, slot) -> partition.prefetch() + slot.leaf.height();
-        Pass timers = (partition, _) -> listener.prefetch(partition);
-        Pass batch = (_, slot) ->
-                slot.batch.hash().a() + slot.batch.header().parent().a();
-        Pass heads = (partition, _) -> partition.chain.prefetchHeads();
-        Pass held = (partition, slot) -> partition.chain.holds(slot.leaf) ? 1 : 0;
-        Pass publisher = (_, slot) -> readFirstPublisher(slot.batch);
-        Pass table = (partition, slot) -> partition.chain.sequences().rowsHeldFor(firstMember(slot.batch));
-        Pass rows =
-                (partition, slot) -> partition.chain.sequences().tableAtTip().prefetch(firstMember(slot.batch));
-        Pass summary = (partition, _) -> partition.chain.prefetchSummary();
-        toPrepare = List.of(ranks, batch, publisher, timers, heads, table, rows);
-        toCommit = List.of(ranks, timers);
-        toAttest = List.of(ranks, timers, held);
-        toCertify = List.of(ranks, batch, publisher, timers, heads, table, held, summary, rows);
+    Prefetch(CoreListener listener) {
+        this.listener = listener;
     }
 
-    /** Nearly always a round's slots move together, so the first tells which step comes. */
-    void read(List<Slot> moving) {
-        if (moving.size() < 2) {
-            return;
-        }
-        @Nullable Partition[] theirs = new Partition[moving.size()];
-        for (int i = 0; i < theirs.length; i++) {
-            Slot slot = moving.get(i);
-            theirs[i] = slot.partition != null ? slot.partition : partitions.get(slot.leaf.partition());
-        }
+    void forVoting(List<Slot> slots) {
+        run(slots, (partition, slot) -> partition.prefetch() + slot.leaf.height());
+        run(slots, (_, slot) -> slot.batch.hash().a() + slot.batch.hash().d() + slot.batch.height());
+        run(slots, (partition, _) -> partition.chain.prefetch());
+        run(slots, (partition, _) -> partition.chain.tip().hash().a());
+        run(slots, (partition, _) -> listener.prefetch(partition));
+    }
+
+    void forPreparing(List<Slot> slots) {
+        forVoting(slots);
+        run(slots, (_, slot) -> slot.batch.header().parent().a() + firstPublisher(slot.batch));
+        run(slots, (partition, slot) -> partition.chain.sequences().rowsHeldFor(firstMember(slot.batch)));
+        run(slots, (partition, slot) -> partition.chain.sequences().tableAtTip().prefetch(firstMember(slot.batch)));
+    }
+
+    void forCertifying(List<Slot> slots) {
+        forPreparing(slots);
+        run(slots, (partition, _) -> partition.chain.prefetchSummary());
+    }
+
+    private void run(List<Slot> slots, Pass pass) {
         long read = 0;
-        for (Pass pass : passesFor(moving.getFirst())) {
-            for (int i = 0; i < theirs.length; i++) {
-                Partition partition = theirs[i];
-                read += partition == null ? 0 : pass.read(partition, moving.get(i));
-            }
+        for (int i = 0; i < slots.size(); i++) {
+            Slot slot = slots.get(i);
+            read += slot.partition == null ? 0 : pass.read(slot.partition, slot);
         }
         sum += read;
     }
 
-    private List<Pass> passesFor(Slot slot) {
-        if (slot.votes(Phase.ATTEST) >= quorum) {
-            return toCertify;
-        } else if (slot.votes(Phase.COMMIT) >= quorum) {
-            return toAttest;
-        }
-        return slot.isPrepared ? toCommit : toPrepare;
-    }
-
-    private static long readFirstPublisher(Batch batch) {
+    private static long firstPublisher(Batch batch) {
         if (batch.slices().isEmpty()) {
             return 0;
         }

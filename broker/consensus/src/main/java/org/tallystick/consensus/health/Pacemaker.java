@@ -226,7 +226,7 @@ public final class Pacemaker {
             timeout.extendRenewals();
         }
         times.onNewView(env, leaderFailed);
-        stalledAt = leaderFailed && times.leadersLeft > 2L * env.seat().size() ? env.now() : stalledAt;
+        stalledAt = leaderFailed && times.leadersLeft > 2 * env.seat().size() ? env.now() : stalledAt;
         if (cause == CoreListener.Cause.RECOVERY) {
             // Like a view that was found on the disk, it may be renewed at once.
             times.viewEnteredAt = Clock.NEVER;

@@ -14,27 +14,17 @@ public final class PartitionTimes {
     private static final long MICROS_PER_HURRY = Timings.SENTENCE_MICROS / 2;
     private static final int HURRIES_SAVED_UP = 6;
 
-    // Every batch needs the first five. The JVM lays longs out first and in this order, so they lie together.
+    long viewEnteredAt = Clock.NEVER;
+    /** When the present leader took over from one that failed. Nothing is held against it from before then. */
+    long leaderSince = Clock.NEVER;
+    /** When this replica last asked for a view with blame. */
+    long blamedAt = Clock.NEVER;
 
     /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
     long unfinishedSince = Clock.NEVER;
 
     /** Since when a checkpoint has been due, or NEVER. */
     long checkpointDueSince = Clock.NEVER;
-
-    /** The leaders in a row that have been replaced with blame, and left work waiting. */
-    long leadersLeft;
-
-    long certifiedAt = Clock.NEVER;
-
-    /** When this replica first let go of a batch since the last certificate, or NEVER. */
-    long abandonedAt = Clock.NEVER;
-
-    long viewEnteredAt = Clock.NEVER;
-    /** When the present leader took over from one that failed. Nothing is held against it from before then. */
-    long leaderSince = Clock.NEVER;
-    /** When this replica last asked for a view with blame. */
-    long blamedAt = Clock.NEVER;
 
     /** How long it may be due before it is owed. */
     long checkpointMarginMicros;
@@ -50,12 +40,20 @@ public final class PartitionTimes {
     /** When this replica last told its peers of the checkpoint that a publisher wants, or first heard of it from one. */
     long wantToldAt = Clock.NEVER;
 
+    long certifiedAt = Clock.NEVER;
+
     /** This replica's own latest ask for a later view. The core counts it only once it is durable. */
     ViewVotes.@Nullable Ask ownAsk;
     /** How often it has said that ask again, to no avail. */
     int repeats;
 
     long remindedAt = Clock.NEVER;
+
+    /** When this replica first let go of a batch since the last certificate, or NEVER. */
+    long abandonedAt = Clock.NEVER;
+
+    /** The leaders in a row that have been replaced with blame, and left work waiting. */
+    int leadersLeft;
 
     /** Those of them that had their time. */
     private int failedLeaders;
@@ -139,6 +137,11 @@ public final class PartitionTimes {
     /** True if it has work other than slices. */
     public boolean hasBatchesToCome() {
         return unfinishedSince != Clock.NEVER || checkpointDueSince != Clock.NEVER;
+    }
+
+    /** Reads a field in each of its cache lines. */
+    public long prefetch() {
+        return unfinishedSince + certifiedAt + abandonedAt + leadersLeft;
     }
 
     public long certifiedAt() {

@@ -107,7 +107,7 @@ public final class RequestTimers {
     public long prefetch(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
         Backlog backlog = backlogs.of(partition);
-        return times.certifiedAt() + backlog.queues.size();
+        return times.prefetch() + backlog.drainedAt + backlog.queues.size();
     }
 
     /** It has work, and its view has not started. */

@@ -97,7 +97,7 @@ public final class Chain {
     }
 
     /** Only brings its heads into the processor's cache. The result means nothing. */
-    public long prefetchHeads() {
+    public long prefetch() {
         return backedBytes
                 + tipHeight()
                 + certified.height()
