@@ -2,7 +2,7 @@
 
 **Problem.** The replica's thread limits a node. At 50,000 messages a second, votes wait 4 to 5 ms behind its turns. The
 aim was 0.4 of the CPU time that it took at fd4d0370, by changes that leave every trace of the simulator as it was.
-**That aim was missed.**
+**That aim was missed: it takes about 0.87.**
 
 `tools/replica-bench` took 8.5 µs a message at fd4d0370, and 8.8 with the fixes since then and a profiler attached. The
 profile was flat. The search for a sequence row led with 10%, and most other lines were a field's first read. Of what
@@ -19,14 +19,24 @@ thread's CPU time in µs a message, as the mean of the last two windows of one r
 | The present level and the last mark's time are fields. No stream, and no store of an unchanged reference, for each batch. | 8.0 | 7.3 | Yes |
 | Group prefetching: short loops read what a round's next step will need (`Prefetch`). | 7.3 | 6.4 | Yes |
 | One verdict on a slice's ID and numbers (`Sequences.Trial`). An arriving slice's row is searched once, not three times. | 7.3 | 7.5 | Yes, as the rule is now written once |
-| Each step has its own list of passes, the hot fields of `PartitionTimes` lie together, and a chain's link holds its batch's head. | 6.6 | 7.2 | All but the link, though no gain was shown |
+| Each step has its own list of passes, the hot fields of `PartitionTimes` lie together, and a chain's link holds its batch's head. | 6.6 | 7.2 | No |
 | A table of sequence rows tries the last row that it found first. | 7.2 | 7.1 | No |
+
+A last run moved each build to the next core twice a second, so that no build had a quieter one.
+
+| Build | µs a message | Against fd4d0370 |
+|---|---|---|
+| fd4d0370 | 9.6 | 1 |
+| With the fixes since then | 10.2 | 1.06 |
+| And the first three changes (shipped) | 8.4 | 0.87 |
+| And the fourth, without the link's head | 9.0 | 0.94 |
 
 Reading ahead [was tried before](the-replicas-cost-per-batch.md) and removed, to be tried again once this thread was the
 limit. It costs one class, and methods in seven others that compute nothing.
 
 **Wrong guesses.** Searching for a row only once gained nothing. The first search pays for the misses, and the later
-ones are nearly free.
+ones are nearly free. Prefetching less for COMMIT and ATTEST should have been quicker, but the fourth change lost 8% in
+both comparisons. Its parts were not measured alone, and the cause was not found. Its code is in c83747ef.
 
 ## What was not built
 
