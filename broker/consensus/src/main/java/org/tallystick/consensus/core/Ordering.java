@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,7 @@ final class Ordering {
     private final BatchRules rules;
     private final Vetoes vetoes;
     private final Certification certification;
+    private final Prefetch prefetch;
     private final int quorum;
 
     Ordering(
@@ -48,6 +50,7 @@ final class Ordering {
         this.rules = rules;
         this.vetoes = vetoes;
         this.certification = certification;
+        this.prefetch = new Prefetch(partitions, shared.seat().quorum(), shared.listener());
         this.quorum = shared.seat().quorum();
     }
 
@@ -99,6 +102,7 @@ final class Ordering {
         }
         var round = new Round(shared.seat(), clock, proposer, proposal, admitted);
         rounds.open(round);
+        prefetch.read(slotsThatMayMove(round));
         round.forEachOpenSlot(this::place);
         advance(round);
     }
@@ -115,6 +119,7 @@ final class Ordering {
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
         } else if (round.voteCount(vote.phase()).count(signed)) {
+            prefetch.read(slotsThatMayMove(round));
             advance(round);
         }
     }
@@ -211,7 +216,6 @@ final class Ordering {
     }
 
     private void advance(Round round) {
-
         var proofs = new RoundProofs(round);
         for (Slot slot : round.slots) {
             if (slot != null && mayMove(slot)) {
@@ -219,6 +223,16 @@ final class Ordering {
             }
         }
         proofs.journal(shared.groupCommit());
+    }
+
+    private List<Slot> slotsThatMayMove(Round round) {
+        var moving = new ArrayList<Slot>(round.openSlots);
+        for (Slot slot : round.slots) {
+            if (slot != null && mayMove(slot)) {
+                moving.add(slot);
+            }
+        }
+        return moving;
     }
 
     /** Tells from the round alone, as looking at a partition is what takes time. */
