@@ -39,7 +39,8 @@ The calm median went from 24.8 to 23.9 ms. The slowest message hardly gained, so
   publisher's acknowledgements for good. So `StandBy` also ends them, and is sent again 10 s after the last hedge.
 - A frozen member that stays as a standby still has the standing "current". It cannot take over while it owes a pong.
 - At the start of a split the home said "cut off" just before the standbys did, and the client moved twice. The handshake had hidden
-  that. It now waits 0.2 s first.
+  that. A first wait of 0.2 s was too long for a home that is cut off alone: the slowest message of the story `spam` took 1,703, 2,019 and
+  2,183 ms with seeds 1 to 3. With 10 ms, which is about what the handshake took, it takes 1,442, 1,322 and 1,450 ms.
 - A client that was short of CPU, or whose members all refused it, opened standbys in the middle of its trouble. It now waits for calm.
 
 ## The start of a client

@@ -2,7 +2,6 @@ package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
@@ -51,9 +50,6 @@ public final class Route {
     }
 
     private static final int PATIENCE_PER_HANDSHAKE = 4;
-
-    /** When a split begins, the standbys find out within this time that they are cut off as well. */
-    private static final long SPLIT_MICROS = 2 * QUIET_MICROS;
 
     /** With more than this in flight, a ping may still be waiting behind it on the client's own line. */
     private static final int SHORT_QUEUE_BYTES = 64 * Limits.KIB;
@@ -328,7 +324,8 @@ public final class Route {
 
     /** While the member in use is of no use, takes a standby that is, or else connects to one more. */
     private void search() {
-        long leftMicros = cutOffAtMicros + SPLIT_MICROS - scheduler.now();
+        // When a split begins, the standbys' word that they are cut off as well may be on its way.
+        long leftMicros = cutOffAtMicros + FIRST_PAUSE_MICROS - scheduler.now();
         if (leftMicros > 0 && current != null && current.standing() == Standing.CUT_OFF) {
             search.setIn(leftMicros);
             return;
