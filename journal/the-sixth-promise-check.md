@@ -6,7 +6,8 @@ This repeats part of [the fifth check](the-fifth-promise-check.md) on format lev
 The check found four bugs, which are fixed, and one false sentence in a guide. The known issue NEW-KAFKA-70 showed again.**
 
 **It is not a whole check, and not one of the final code.** It had under an hour on eight cores, which two or three runs shared with builds, and at first with the full test suite.
-`liars`, `crashes`, `blackout`, `network`, `hiccups`, `full`, `dates`, `brief`, `renumber`, `outages`, `overload` and `starve` have no verdict.
+`liars`, `network`, `hiccups`, `full`, `dates`, `brief`, `renumber`, `outages`, `overload` and `starve` did not run. The new scenarios ran only with four members, and `wander` only with its light load and no liar.
+`selftest` ran before the harness was changed. `smuggle` never fired in `governs`, so no lying leader's forbidden message was checked.
 
 ## The runs
 
@@ -35,6 +36,12 @@ The wait is the longest for an acknowledgement while progress was promised. Its 
 | Trial | `crashes` | 61708 |  |  |  | Stopped without a verdict, for lack of time |
 | 59585fdb | `backlog members=4` | 62010 | 17,784 | 11 s | 4 | Held |
 | 59585fdb | `rekey members=4` | 62001 | 53,002 | 21 s | 10 | Held. Fired: `tamper`, `stale` |
+| Trial | `bulk members=4` | 62003 | 4,743 | 2 s |  | Held |
+| Trial | `governs` | 61203 | 96,931 | 15 s | 9 | Held. Fired: `equivocate` |
+| Trial | `library members=4` | 62007 | 3,840 | 12 s | 12 | Held. Fired: `equivocate`, `tamper` |
+| ef9291ec | `blackout` | 61809 | 28,487 |  | 28 | Held |
+| ef9291ec | `upgrade members=4` | 62002 | 38,248 | 13 s | 17 | Held |
+| ef9291ec | `crashes` | 61708 | 220,614 | 36 s | 33 | Held |
 
 ## What was found
 
@@ -51,7 +58,7 @@ The guide allowed the doubles, and now names that client's limit. librdkafka kep
 
 ## Changes to the harness
 
-Nobody but their author has read these yet. No limit, timing or workload of the 18 earlier scenarios was changed.
+A developer who did not write these has read and accepted them. No limit, timing or workload of the 18 earlier scenarios was changed.
 
 - The checker takes its quorum from the number of members, and clients record a failure by its name's place in the run's list, so that two releases can share a run.
 - When topics became private, the harness opened all of its own, and so also `customs.closed`. That has its former publishers again.
@@ -66,3 +73,4 @@ The scripts that had shown this release's bugs ran on 59585fdb, with four member
 a pattern beside a private topic, an unknown setting, an outage of 100 s, a removed user, a renewed certificate and a stalled log pipe.
 Three did so once they were adapted to private topics, and to commits that change nothing and so cost nothing: a rival's topic, consumers at a full share, and a commit's cost, which was 522 bytes alone and 541 in a group of 1,000 partitions.
 Two did not get as far as their question: the one for zstd was not adapted to private topics, and aiokafka could not be imported.
+On ef9291ec, a revocation that a paused group had not stored exited 1, and four nodes that had all been restored halted and said why.
