@@ -2,7 +2,7 @@
 
 **Problem.** The replica's thread limits a node. At 50,000 messages a second, votes wait 4 to 5 ms behind its turns. The
 aim was 0.4 of the CPU time that it took at fd4d0370, by changes that leave every trace of the simulator as it was.
-**That aim was missed: it takes about 0.87.**
+**That aim was missed: it takes about 0.9.**
 
 `tools/replica-bench` took 8.5 µs a message at fd4d0370, and 8.8 with the fixes since then and a profiler attached. The
 profile was flat. The search for a sequence row led with 10%, and most other lines were a field's first read. Of what
@@ -22,7 +22,7 @@ thread's CPU time in µs a message, as the mean of the last two windows of one r
 | Each step has its own list of passes, the hot fields of `PartitionTimes` lie together, and a chain's link holds its batch's head. | 6.6 | 7.2 | No |
 | A table of sequence rows tries the last row that it found first. | 7.2 | 7.1 | No |
 
-A last run moved each build to the next core twice a second, so that no build had a quieter one.
+A further run moved each build to the next core twice a second, so that no build had a quieter one.
 
 | Build | µs a message | Against fd4d0370 |
 |---|---|---|
@@ -30,6 +30,9 @@ A last run moved each build to the next core twice a second, so that no build ha
 | With the fixes since then | 10.2 | 1.06 |
 | And the first three changes (shipped) | 8.4 | 0.87 |
 | And the fourth, without the link's head | 9.0 | 0.94 |
+
+The shipped changes, merged with the other work of that time, then took 8.5 against 9.4, which is 0.91. So part of the
+fourth row's loss may come from merged work, which that build had too. Other rates were not measured.
 
 Reading ahead [was tried before](the-replicas-cost-per-batch.md) and removed, to be tried again once this thread was the
 limit. It costs one class, and methods in seven others that compute nothing.
