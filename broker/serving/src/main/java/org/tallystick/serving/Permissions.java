@@ -10,6 +10,7 @@ import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicHistory;
+import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
@@ -49,6 +50,15 @@ final class Permissions {
      */
     String memberOf(AppId app) {
         return latestRoster.get().memberName(app.member());
+    }
+
+    /** Whether that member held the publisher's seat when the slice was logged. */
+    boolean isPublishedBy(String member, SliceProof slice) {
+        Roster roster = latestRoster.get();
+        int epoch = slice.batch().header().epoch();
+        int seat = slice.header().publisher().app().member();
+        return epoch <= roster.epoch()
+                && roster.seatHistory().holderIn(epoch, seat).name().equals(member);
     }
 
     /**

@@ -7,6 +7,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -208,8 +209,19 @@ public final class Session {
         return !isRevoked() && shard.permissions.has(Right.PUBLISH, member, app, partition);
     }
 
-    /** The proof of a trimmed slice holds the latest checkpoint, with which a former publisher could follow the topic for ever. */
+    /**
+     * The proof of a trimmed slice holds the latest checkpoint, with which a former publisher could follow the topic for ever. And the
+     * row of an app-wide ID goes with the seat, so a slice under the app's own ID may be a former member's.
+     */
     boolean mayBeShown(ToClient answer, int partition) {
+        SliceProof slice = answer instanceof ToClient.Logged logged
+                ? logged.proof()
+                : answer instanceof ToClient.Latest latest ? latest.proof() : null;
+        if (slice != null) {
+            return mayRead(partition)
+                    || shard.permissions.isPublishedBy(member, slice)
+                    || slice.header().publisher().app().equals(app);
+        }
         boolean holdsCheckpoint = answer instanceof ToClient.SliceTrimmed
                 || (answer instanceof ToClient.Latest latest && latest.expired() != null);
         return !holdsCheckpoint || mayRead(partition) || mayPublish(partition);

@@ -82,7 +82,7 @@ final class FakeHistory implements History {
                 partition,
                 batch -> batch.slices().stream()
                         .map(Slice::header)
-                        .anyMatch(s -> s.publisher().equals(publisher)
+                        .anyMatch(s -> s.publisher().sharesRowWith(publisher)
                                 && s.firstSequence() <= sequence
                                 && sequence < s.nextSequence()));
     }
@@ -91,7 +91,7 @@ final class FakeHistory implements History {
     public Optional<Long> heightOfLatest(int partition, PublisherId publisher) {
         return last(
                 partition,
-                b -> b.slices().stream().anyMatch(s -> s.header().publisher().equals(publisher)));
+                b -> b.slices().stream().anyMatch(s -> s.header().publisher().sharesRowWith(publisher)));
     }
 
     @Override

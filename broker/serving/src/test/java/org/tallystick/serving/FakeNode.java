@@ -198,9 +198,14 @@ final class FakeNode implements ServingHost, ShardThread {
 
     /** The first slice of an ID with this expiry, in partition 1. */
     Submission expiringSlice(App app, long expiresAtMillis) {
+        return firstSlice(app, 1, expiresAtMillis);
+    }
+
+    Submission firstSlice(App app, int partition, long expiresAtMillis) {
         var records = Records.of(List.of(new byte[1]));
         var publisher = new PublisherId(app.credential().app(), 0, expiresAtMillis);
-        return signed(app, app.keys().signing(), new SliceHeader(publisher, 1, 0, 0, 1, records.root()), records);
+        return signed(
+                app, app.keys().signing(), new SliceHeader(publisher, partition, 0, 0, 1, records.root()), records);
     }
 
     private Submission signed(App app, SigningKey signer, SliceHeader header, Records records) {

@@ -9,6 +9,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
@@ -54,6 +55,42 @@ class PermissionsTest {
         node.hearOfSuccessor(1, "newcomer");
 
         assertAllIsRefused(node.connect(node.newApp(1, "guest")).withCredit());
+    }
+
+    @Test
+    void norIsItShownItsPredecessorsLastSliceUnderAnAppWideId() {
+        closeATopicAfterAnAppWideSlice();
+        node.hearOfSuccessor(1, "newcomer");
+
+        FakeClient successor = askForTheLastAppWideSlice(node.newApp(1, "guest"));
+
+        assertThat(successor.received(ToClient.Latest.class)).isEmpty();
+        assertThat(successor.received(ToClient.Failed.class))
+                .extracting(ToClient.Failed::problem)
+                .containsExactly(QueryError.FORBIDDEN);
+    }
+
+    @Test
+    void butAnotherKeyOfTheSameMembersAppIs() {
+        closeATopicAfterAnAppWideSlice();
+
+        FakeClient renewed = askForTheLastAppWideSlice(node.newApp(1, "guest"));
+
+        assertThat(renewed.received(ToClient.Latest.class)).singleElement().matches(latest -> latest.proof() != null);
+    }
+
+    private void closeATopicAfterAnAppWideSlice() {
+        node.certify(node.firstSlice(node.guest, SECRETS, PublisherId.APP_WIDE));
+        node.enact(new SetAccess(TOPIC, Right.READ, AppSet.of("member-0")));
+        node.syncAndRun();
+    }
+
+    private FakeClient askForTheLastAppWideSlice(FakeNode.App app) {
+        FakeClient client = node.connect(app);
+        client.ask(
+                new ToNode.SequenceQuery(1, new PublisherId(app.credential().app(), 0, PublisherId.APP_WIDE), SECRETS));
+        node.syncAndRun();
+        return client;
     }
 
     @Test
