@@ -389,7 +389,8 @@ public final class Replica {
         }
     }
 
-    private boolean honours(HistoryReply reply, InspectedMessage inspected) {
+    /** Whether the reply's batches may be stored. That goes for a repair too, since a damaged block leaves no hash to compare with. */
+    public boolean honours(HistoryReply reply, InspectedMessage inspected) {
         return core.honours(
                 reply,
                 inspected.roster(),

@@ -68,6 +68,18 @@ class OneChangeBehindTest {
     }
 
     @Test
+    void norMayItRepairItsDiskWithThatBeforeOrAfterItHearsTheOthers() throws InvalidProofException {
+        Node rebuilt = rebuildUnheard(0);
+        HistoryReply reply = forgedLog();
+        InspectedMessage forged = rebuilt.inspector.inspect(LIARS.getFirst(), reply);
+        assertThat(rebuilt.replica.honours(reply, forged)).isFalse();
+
+        assertThatItGetsTheTrueLog(rebuilt);
+
+        assertThat(rebuilt.replica.honours(reply, forged)).isFalse();
+    }
+
+    @Test
     void norDoesANodeOfAFollowingGroupFromItsParent() {
         Node rebuilt = rebuildUnheard(1);
 

@@ -164,7 +164,11 @@ public final class NodeAssembly {
     /** Passes on a peer's message that the {@link #inspector} has accepted. Any thread may call this. */
     public void deliver(InspectedMessage inspected, ReplicaQueue sendersInbox) {
         if (inspected.message() instanceof HistoryReply reply && reply.purpose() == HistoryQuery.Purpose.REPAIR) {
-            scrubber.onReply(inspected.sender(), reply);
+            sendersInbox.add(replica -> {
+                if (replica.honours(reply, inspected)) {
+                    scrubber.onReply(inspected.sender(), reply);
+                }
+            });
             return;
         }
         long queuedAt = platform.nowMicros();
