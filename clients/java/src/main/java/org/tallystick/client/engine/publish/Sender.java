@@ -428,12 +428,12 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 });
     }
 
-    private boolean isFromBefore(SliceProof logged) {
+    private boolean isFromBefore(SliceProof logged) throws InvalidProofException {
         Sequencer<PendingMessage> sequencer = sequencers.get(logged.header().partition());
         return sequencer != null && sequencer.mayPredateItsSlices(logged);
     }
 
-    private boolean isFromBefore(SequenceProof trimmed) {
+    private boolean isFromBefore(SequenceProof trimmed) throws InvalidProofException {
         Sequencer<PendingMessage> sequencer = sequencers.get(trimmed.trim().partition());
         return sequencer != null && sequencer.mayPredateItsSlices(trimmed);
     }

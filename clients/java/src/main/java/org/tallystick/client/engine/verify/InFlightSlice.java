@@ -22,6 +22,9 @@ public final class InFlightSlice<M extends OutgoingRecord> {
     /** Whether its sequence number lies beyond all that the client knows to be logged or on its way. */
     final boolean maySkip;
 
+    /** The epoch of the client's roster when the slice was cut. */
+    final int cutInEpoch;
+
     /** P8: it is signed again after a recovery, which may yet certify an earlier copy. So each signature is kept. */
     private final List<Signature> signatures = new ArrayList<>(1);
 
@@ -30,11 +33,12 @@ public final class InFlightSlice<M extends OutgoingRecord> {
     /** By reason, one bit for each member that gave it. */
     private int @Nullable [] refusers;
 
-    InFlightSlice(SliceHeader header, Records records, List<M> messages, boolean maySkip) {
+    InFlightSlice(SliceHeader header, Records records, List<M> messages, boolean maySkip, int cutInEpoch) {
         this.header = header;
         this.records = records;
         this.messages = messages;
         this.maySkip = maySkip;
+        this.cutInEpoch = cutInEpoch;
     }
 
     public int costBytes() {

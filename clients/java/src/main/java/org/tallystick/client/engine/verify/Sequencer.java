@@ -343,7 +343,12 @@ public final class Sequencer<M extends OutgoingRecord> {
         long previousSession = isTaken ? SliceHeader.NO_SESSION : sessionBefore(sequence);
         var header = new SliceHeader(
                 publisher, partition, session, previousSession, sequence, messages.size(), records.root());
-        var slice = new InFlightSlice<>(header, records, messages, !isResend && sequence > nextSequence);
+        var slice = new InFlightSlice<>(
+                header,
+                records,
+                messages,
+                !isResend && sequence > nextSequence,
+                trusted.roster().epoch());
         (isResend ? resends : pipeline).add(slice);
         if (!isResend && !slice.maySkip) {
             nextSequence = header.nextSequence();
@@ -417,28 +422,30 @@ public final class Sequencer<M extends OutgoingRecord> {
     /**
      * True for a proof that would be acted on, and whose batch may be older than the slices that are out. The caller must rule out
      * that a recovery has lost it. A slice's own acknowledgement needs no such care: the batch holds a signature that did not exist
-     * before the slice was sent, and a loss may just as well come after it.
+     * before the slice was sent, and a loss may just as well come after it. But one that rests on a key which was retired by then
+     * may be forged, and the quorum that the caller asks tells the client of any change of keys that it has missed (P1).
      */
-    public boolean mayPredateItsSlices(SliceProof logged) {
+    public boolean mayPredateItsSlices(SliceProof logged) throws InvalidProofException {
         if (!isOwn(logged.header()) || !wouldLearnFrom(logged.header())) {
             return false;
         }
         for (InFlightSlice<M> slice : pipeline) {
             if (slice.isSignedAs(logged)) {
-                return false;
+                return trusted.usesAKeyRetiredBy(slice.cutInEpoch, logged.batch());
             }
         }
         return true;
     }
 
     /** The same for the proof of a trim point. It shows only a session, which dates it only if this process drew that. */
-    public boolean mayPredateItsSlices(SequenceProof trimmed) {
+    public boolean mayPredateItsSlices(SequenceProof trimmed) throws InvalidProofException {
         SequenceEntry last = trimmed.entry();
         InFlightSlice<M> oldest = pipeline.peek();
         boolean isAcknowledgement = oldest != null
                 && last.session() == oldest.header.session()
                 && resends.isEmpty()
-                && !ids.isSessionFixed();
+                && !ids.isSessionFixed()
+                && !trusted.usesAKeyRetiredBy(oldest.cutInEpoch, trimmed.trim().batch());
         boolean isNews = last.nextSequence() > provenNextSequence
                 || last.session() > provenSession
                 || leadingSlices()

@@ -15,6 +15,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -146,6 +147,13 @@ public final class TrustedRoster {
     public VerifiedRange verify(CertifiedRange range) throws InvalidProofException {
         verifier.verify(range);
         return new VerifiedRange(range, viewOf(range));
+    }
+
+    /** Such a certificate passes with f + 1 keys in use. To a client that has missed a change, the liars' and that change's are as many. */
+    boolean usesAKeyRetiredBy(int epoch, CertifiedHeader proof) throws InvalidProofException {
+        BatchHeader header = proof.header();
+        return header.epoch() < epoch
+                && verifier.verifyQuorum(header.group(), proof.certificate(), header.epoch()) < epoch;
     }
 
     /** The view that is proven to cover a verified range. The range is in the log of that view's recovery. */
