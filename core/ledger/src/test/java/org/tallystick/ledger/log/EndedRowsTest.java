@@ -117,6 +117,24 @@ class EndedRowsTest {
         assertThat(keys(100, NAMED)).noneMatch(key -> all.bars(key, AFTER));
     }
 
+    /** One lost decision retired a named ID of the desk, and another revoked a thief. The next removal merges their sets. */
+    @Test
+    @KnownBug("NEW-CORE-100")
+    void aThiefsDistantExpiryBarsNoDefaultIdOfAnotherCredential() {
+        assertThat(barsTheDesksDefaultIdIfAThiefsExpiresAt(1L << 61)).isFalse();
+    }
+
+    @Test
+    void controlTheThiefsIdHasExpired() {
+        assertThat(barsTheDesksDefaultIdIfAThiefsExpiresAt(1000)).isFalse();
+    }
+
+    private boolean barsTheDesksDefaultIdIfAThiefsExpiresAt(long expiryMillis) {
+        EndedRows rows = ended.followedBy(EndedRows.of(key(expiryMillis), 6, LOST), BEFORE)
+                .followedBy(EndedRows.of(gateway, 5, KEPT), AFTER);
+        return rows.bars(RowKey.ofRenewable(desk.name(), desk.signer(), KEPT, 5000), AFTER);
+    }
+
     private List<RowKey> keys(int count, long ending) {
         return Stream.generate(() -> key(ending)).limit(count).toList();
     }

@@ -53,7 +53,7 @@ class LostRunsTest {
     @Test
     void aRetryIsNotTakenInAnotherPartitionIfItsMarkIsLost() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
+        try (var gatewayRig = new GatewayRig(folder)) {
             gatewayRig.topic(8);
             String topic = gatewayRig.topic(3);
             String member = gatewayRig.exchange.roster().memberName(0);
@@ -237,7 +237,7 @@ class LostRunsTest {
     @Test
     void aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
+        try (var gatewayRig = new GatewayRig(folder);
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
                         .awaitOutput("ready:")) {

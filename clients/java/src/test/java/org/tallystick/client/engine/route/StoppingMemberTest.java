@@ -52,6 +52,29 @@ class StoppingMemberTest {
     }
 
     @Test
+    void aBusyClientWithStandbysMovesAtOnceAndEachMessageIsLoggedOnce() {
+        App app = exchange.app();
+        PublisherEngine publisher = app.publisher();
+        exchange.await(publisher.send(text("first")));
+        exchange.runFor(10_000);
+        exchange.nodes.forEach(node -> node.handshakeHops = 400);
+        exchange.isOrdering = false;
+        var underWay = publisher.send(text("second"));
+        exchange.runFor(5);
+
+        homeSaysThatItIsLeaving();
+        var meanwhile = publisher.send(text("third"));
+        exchange.runFor(100);
+        assertThat(app.member).isNotEqualTo(HOME);
+
+        exchange.isOrdering = true;
+        exchange.await(underWay);
+        exchange.await(meanwhile);
+        assertThat(exchange.loggedTexts(ScriptedExchange.FIRST_ID)).containsExactly("first", "second", "third");
+        assertThat(app.reasons()).startsWith("0 STOPPING");
+    }
+
+    @Test
     void anIdleClientHangsUpAndConnectsNowhereUntilItHasWork() {
         App app = exchange.app();
         PublisherEngine publisher = app.publisher();
