@@ -16,6 +16,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 |---|---|---|
 | [one-envelope-per-sync](one-envelope-per-sync.md) | One signed tree holds all that a node says after a sync. | Holds |
 | [how-votes-travel](how-votes-travel.md) | Votes go to all, at an interval that follows the node's load. | Holds |
+| [waves](waves.md) | Proposing in waves, and votes on the replica's thread, were built and lost. Checkpoints that go together are not yet timed. | Holds |
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |
@@ -77,8 +78,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 |---|---|---|
 | [writing-once-or-twice](writing-once-or-twice.md) | Data goes to a journal, and is then sorted by partition. | Amended by [a-cheaper-store](a-cheaper-store.md) |
 | [syncing-the-journal](syncing-the-journal.md) | The journal reuses its files, and tells a torn write from rot. | Holds |
-| [a-cheaper-store](a-cheaper-store.md) | The store's CPU was cut, and it writes once where sorting does not pay. | Amended by [never-standing-still](never-standing-still.md) |
+| [a-cheaper-store](a-cheaper-store.md) | The store's CPU was cut, and it writes once where sorting does not pay. | Amended by [never-standing-still](never-standing-still.md) and [a-lighter-journal-thread](a-lighter-journal-thread.md) |
 | [packing-the-journal](packing-the-journal.md) | The journal takes fewer bytes for each message. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
+| [a-lighter-journal-thread](a-lighter-journal-thread.md) | Frames are applied in the background, and a busy disk does not sort what expires within minutes. | Holds |
 | [never-standing-still](never-standing-still.md) | The appending thread never waits for the sorting of history. | Holds |
 | [cutting-blocks-at-the-trim-point](cutting-blocks-at-the-trim-point.md) | A block is cut, so that a liar cannot choose how much space is wasted. | Holds |
 | [a-full-disk-and-repairs](a-full-disk-and-repairs.md) | What a full disk does, and whom a node asks for a repair. | Amended by [shares-that-come-back](shares-that-come-back.md) |
