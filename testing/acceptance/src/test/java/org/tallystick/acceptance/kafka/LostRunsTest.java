@@ -33,6 +33,7 @@ import org.tallystick.node.local.Founding;
 class LostRunsTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3);
     private static final int OWNER = 1;
+    private static final Retention ONE_SECOND = new Retention(1000, Retention.UNLIMITED);
 
     @TempDir
     Path folder;
@@ -187,7 +188,7 @@ class LostRunsTest {
                 String topic = gatewayRig.name("brief");
                 gatewayRig
                         .client
-                        .createTopic(topic, 1, Retention.SHORTEST, Access.OPEN)
+                        .createTopic(topic, 1, ONE_SECOND, Access.OPEN)
                         .join();
                 produceAs(1, topic, 0, "first");
                 loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
@@ -212,7 +213,7 @@ class LostRunsTest {
                 String topic = gatewayRig.name("brief");
                 gatewayRig
                         .client
-                        .createTopic(topic, 1, Retention.SHORTEST, Access.OPEN)
+                        .createTopic(topic, 1, ONE_SECOND, Access.OPEN)
                         .join();
                 var ban = new SetCreators(gatewayRig.exchange.roster().memberName(OWNER), AppSet.NOBODY);
                 gatewayRig
