@@ -33,6 +33,7 @@ import org.tallystick.consensus.evidence.EvidenceFinder;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.ControlledShutdown;
 import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.Evictions;
 import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
@@ -125,6 +126,7 @@ public final class Replica {
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
     private final PreferredLeaders preferredLeaders;
+    private final Evictions evictions;
     private final ControlledShutdown shutdown;
     private final Rejoins rejoins;
 
@@ -213,6 +215,7 @@ public final class Replica {
         checkpointSchedule =
                 new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
+        evictions = new Evictions(env, partitions, peers, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
@@ -498,6 +501,7 @@ public final class Replica {
             summaries.step();
             evidence.step();
             preferredLeaders.step();
+            evictions.step();
             shutdown.step();
         }
     }

@@ -59,6 +59,14 @@ public final class Pacemaker {
         return isUnfit && isAnyMemberFit();
     }
 
+    /** True if the leader is to be left, this replica would lead next, and it has not asked yet. */
+    boolean mayTakeOver(Partition partition) {
+        return partition.maySpeak()
+                && partition.leaderOf(nextFitView(partition, partition.view() + 1, partition.leader())) == env.self()
+                && leavesAtOnce(partition)
+                && mayPlan(partition);
+    }
+
     /** If none is, each next leader would be left at once too, as fast as the network allows. So all are left to their timers. */
     private boolean isAnyMemberFit() {
         for (int member = 0; member < env.seat().size(); member++) {

@@ -158,6 +158,10 @@ public final class Peers {
         return isShunned(member) && lateness.isSentenced(member);
     }
 
+    boolean isShunnedAsALiar(int member) {
+        return isShunned(member) && lateness.isSentencedForALie(member);
+    }
+
     public MemberConduct conduct(int member) {
         return new MemberConduct(isShunned(member), lateness.equivocations(member));
     }
