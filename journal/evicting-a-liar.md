@@ -20,4 +20,6 @@ Eight is the least of these that moves all 1,715 partitions within five seconds.
 It costs 0.04 core meanwhile, and the unaffected traffic's p99 is then 110 ms instead of 102. Twice as many partitions must later be handed back, which was not measured.
 
 **What is left.** The rise from 87.5 to 92.5 ms was not explained, and six seeds cannot tell it from chance. The seeds still vary by over 20 ms, probably for the reason in [NEW-PROGRESS-9](bugs/bug-new-progress-9.md), so some may miss.
+Only the successor asks, so a partition whose successor is an uncaught liar still waits for its first use. After an unanswered ask for a later view, the asker may not be the one that then leads.
+A model that had not written the change read it, holding two members, and found no new attack.
 These are simulated runs, and the change has not been timed on real processes. `StoriesTest#equivocate` is unchanged, and fails without it.

@@ -193,6 +193,7 @@ class LostRunsTest {
                 produceAs(1, topic, 0, "first");
                 loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
                 produceAs(RawKafkaClient.newProducerId(port), gatewayRig.topic(1), 0, "shows the recovery");
+                gatewayRig.awaitTrimmedByAll(topic, 2);
 
                 try (var client = new RawKafkaClient(port)) {
                     for (int tries = 0; tries < 3; tries++) {
