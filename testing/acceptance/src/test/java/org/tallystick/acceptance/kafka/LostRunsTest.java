@@ -186,10 +186,7 @@ class LostRunsTest {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
-                gatewayRig
-                        .client
-                        .createTopic(topic, 1, ONE_SECOND, Access.OPEN)
-                        .join();
+                gatewayRig.client.createTopic(topic, 1, ONE_SECOND, Access.OPEN).join();
                 produceAs(1, topic, 0, "first");
                 loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
                 produceAs(RawKafkaClient.newProducerId(port), gatewayRig.topic(1), 0, "shows the recovery");
@@ -212,10 +209,7 @@ class LostRunsTest {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
-                gatewayRig
-                        .client
-                        .createTopic(topic, 1, ONE_SECOND, Access.OPEN)
-                        .join();
+                gatewayRig.client.createTopic(topic, 1, ONE_SECOND, Access.OPEN).join();
                 var ban = new SetCreators(gatewayRig.exchange.roster().memberName(OWNER), AppSet.NOBODY);
                 gatewayRig
                         .client
