@@ -23,3 +23,9 @@ It costs 0.04 core meanwhile, and the unaffected traffic's p99 is then 110 ms in
 Only the successor asks, so a partition whose successor is an uncaught liar still waits for its first use. After an unanswered ask for a later view, the asker may not be the one that then leads.
 A model that had not written the change read it, holding two members, and found no new attack.
 These are simulated runs, and the change has not been timed on real processes. `StoriesTest#equivocate` is unchanged, and fails without it.
+
+**A known bug seemed to go.** The marked test of [NEW-PROGRESS-8](bugs/bug-new-progress-8.md) passed, with 123 MiB logged. Its liars run honest replicas, which reported their own double votes and were evicted.
+A real liar would not, so they now withhold that evidence, and get all 150 MiB logged as before. The test's limit is the same. Nobody else has read that edit.
+
+**Fresh seeds.** Of the mixed seeds 918270001 to 918270200, all but 918270167 passed. That one stops making progress with and without this change. It has four members. By its trace the liar reports for a recovery and never enacts it,
+and an honest member then loses its disk. That leaves two that remember their votes, so the simulator is probably wrong to expect progress. Its rule has not been read.

@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.EvidenceNotice;
+import org.tallystick.consensus.message.LeaderVote;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
@@ -56,7 +58,7 @@ class SavedUpLocksTest {
         int each = 50;
         group.createPartitions(3 * each * MEMBERS);
         group.enact(new SetLimit(Limit.RETAINED_BYTES, "", Limits.MIB));
-        LIARS.forEach(liar -> group.hosts.get(liar).sends = message -> !(message instanceof Proposal));
+        LIARS.forEach(liar -> group.hosts.get(liar).sends = message -> !betrays(message));
         var locks = new ArrayList<LockChain>();
         for (int i = 0; i < 3 * each; i++) {
             group.runFor(i > 0 && i % each == 0 ? 35 * SECOND : 0);
@@ -98,6 +100,11 @@ class SavedUpLocksTest {
         long took =
                 four.runUntil(() -> partitionsOf(4).stream().allMatch(partition -> witness.nextOffset(partition) == 1));
         assertThat(took).isLessThan(30 * SECOND);
+    }
+
+    /** The liars run honest replicas, whose own votes rival the forged ones. A leader that is caught so loses its partitions. */
+    private static boolean betrays(PeerMessage message) {
+        return message instanceof Proposal || message instanceof EvidenceNotice || message instanceof LeaderVote;
     }
 
     private static boolean isAVote(PeerMessage message) {
