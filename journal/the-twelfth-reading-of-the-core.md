@@ -8,7 +8,7 @@ A model that had written none of it checked the [eleventh reading](the-eleventh-
 |---|---|---|
 | **A publisher took a forged acknowledgement.** It had missed one change, and two liars held three retired keys. | It first hears a quorum, if the certificate has a key that it knew to be retired when it cut the slice. | `ClientOneChangeBehindTest`, seen to fail |
 | A new member's app was shown the header, with the records' hash, of its predecessor's last slice under an app-wide ID, in a topic that it may not read. | Only a reader is shown a former member's slice. | `PermissionsTest`, seen to fail |
-| Replies for repairs went round `Core.honours`. Inside a damaged block there is no hash to compare with, so a node that had missed a change could store a forgery there. | They now pass the same rule. | Found by reading. `OneChangeBehindTest` tests the rule, but no test forges a repair. |
+| Replies for repairs went round `Core.honours`. Inside a damaged block there is no hash to compare with, so a node that had missed a change could store a forgery there. | They now pass the same rule. | Found by reading. `ForgedRepairTest` was written later. Without the rule it sees the forgery stored, and with it the test found nothing more. |
 
 The newcomer's registers and positions are not stuck with the old rows, since they are in a topic of its own name. In a topic where it may publish and not read, it is refused its predecessor's last slice, and needs another instance.
 Nothing else was found in `Core.honours` or `Recoveries.takeDeferred`.
