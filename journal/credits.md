@@ -64,3 +64,6 @@ every batch from the match to the certificate. That was nearly half of the time,
 
 With half a million batches in a warm store, an answer took 231 µs before and takes 131 to 145 now. A first send costs each of seven brokers 35 µs or more, so a resend costs the group less, though its home more. The 1.3 ms that
 a full-size run once showed was not reproduced, and the new figure has not been measured on a busy node.
+
+**The test for clumps.** `OverloadTest` stopped catching the planted bug `admission-rate-of-one-clump` after later changes of timing. `AdmissionControllerTest` now has a disk that syncs once a second.
+Its credits peak at 0.43 MB and its queue at 0.31 s. With the bug they reach 1.97 MB and 0.84 s.

@@ -28,4 +28,6 @@ These are simulated runs, and the change has not been timed on real processes. `
 A real liar would not, so they now withhold that evidence, and get all 150 MiB logged as before. The test's limit is the same. Nobody else has read that edit.
 
 **Fresh seeds.** Of the mixed seeds 918270001 to 918270200, all but 918270167 passed. That one stops making progress with and without this change. It has four members. By its trace the liar reports for a recovery and never enacts it,
-and an honest member then loses its disk. That leaves two that remember their votes, so the simulator is probably wrong to expect progress. Its rule has not been read.
+and an honest member then loses its disk. That leaves two that remember their votes, so P8 owes nothing, and the simulator was wrong to expect progress.
+Its rule was right and its record was not. It took a node to have lost votes only if the loss needed a witness, and a node that is rebuilt before it has signed in a recovery's views needs none.
+That node still lacks its votes from before the recovery, which excused only the disk that reported. It is now counted like any other node with a wiped disk, and only if its member has ever signed.

@@ -40,6 +40,9 @@ class AdmissionControllerTest {
     private final List<Sender> senders = new ArrayList<>();
     private int bytesPerMicro = 20;
     private long distanceMicros = 5 * MILLIS;
+    /** A slow disk finishes all that it has been given in one sync, so many microseconds apart. */
+    private long syncMicros = 1;
+
     private long busyUntilMicros;
     private long slowUntilMicros;
     private long longestQueueMicros;
@@ -88,6 +91,23 @@ class AdmissionControllerTest {
         runFor(300 * SECONDS);
 
         assertThat(longestQueueMicros).isLessThan(2 * SECONDS).isLessThan(soonMicros * 2);
+    }
+
+    @Test
+    void certificatesThatComeInClumpsDoNotPassForAHighRate() {
+        bytesPerMicro = 2;
+        IntStream.range(0, 20).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 10_000, 200 * MILLIS, HEALTHY));
+        runFor(SECONDS);
+        syncMicros = SECONDS;
+        IntStream.range(20, 60).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 10_000, 200 * MILLIS, HEALTHY));
+        long mostCreditBytes = 0;
+        for (int i = 0; i < 400; i++) {
+            runFor(10 * MILLIS);
+            mostCreditBytes = i < 100 ? 0 : Math.max(mostCreditBytes, gauge("credit-bytes"));
+        }
+
+        assertThat(mostCreditBytes).as("half of what one sync takes").isLessThan(bytesPerMicro * syncMicros / 2);
+        assertThat(longestQueueMicros).isLessThan(syncMicros / 2);
     }
 
     @Test
@@ -449,7 +469,7 @@ class AdmissionControllerTest {
         } else if (slice.header().partition() != FROZEN) {
             busyUntilMicros = Math.max(busyUntilMicros, node.nowMicros) + slice.sizeBytes() / bytesPerMicro;
             longestQueueMicros = Math.max(longestQueueMicros, busyUntilMicros - node.nowMicros);
-            underWay.add(new Due(busyUntilMicros + distanceMicros, slice));
+            underWay.add(new Due(Math.ceilDiv(busyUntilMicros, syncMicros) * syncMicros + distanceMicros, slice));
         }
     }
 

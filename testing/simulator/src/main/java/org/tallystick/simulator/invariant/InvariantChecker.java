@@ -73,6 +73,7 @@ public final class InvariantChecker {
     private final Set<Term> begun = new HashSet<>();
     private final long[] highestCounterSent;
     private final long[] lastSignedInRecovery;
+    private final BitSet haveSigned = new BitSet();
     private final long[] highestGovernanceSynced;
     private boolean hasHadARecovery;
 
@@ -284,6 +285,10 @@ public final class InvariantChecker {
         return synced.get(member).hasAmnesia();
     }
 
+    public boolean hasEverSigned(int member) {
+        return haveSigned.get(member);
+    }
+
     /** One that has signed nothing since it learned of the last recovery needs no witness of a lost disk. */
     public void excuseIfSilent(int member) {
         if (lastSignedInRecovery[member] < plans.lastKey()) {
@@ -431,6 +436,7 @@ public final class InvariantChecker {
             case Statement.Progress progress -> {
                 requireSynced(member, disk.counter() >= progress.counter(), statement);
                 highestCounterSent[member] = progress.counter();
+                haveSigned.set(member);
                 lastSignedInRecovery[member] = Math.max(lastSignedInRecovery[member], disk.recovery());
             }
             case Statement.AskView ask -> votesOf(ask.partition(), ask.view()).onAsk(member);

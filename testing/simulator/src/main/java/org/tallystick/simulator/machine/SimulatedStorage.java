@@ -377,6 +377,11 @@ public final class SimulatedStorage {
         return isDamaged && hasLostVotes;
     }
 
+    /** For a loss that needs no witness, and so does not show at the next start. */
+    public void markVotesLost() {
+        hasLostVotes = true;
+    }
+
     /** A recovery has excused what it forgot. It stays damaged until it votes, since it may not hold the bases yet. */
     public void markExcused() {
         hasLostVotes = false;
