@@ -202,8 +202,15 @@ public final class GroupTable {
         return new GroupTable(next, lostAtMillis, formerWriters);
     }
 
-    /** Whoever wrote a table could put anything in it, so these keys count for every position, whatever the table says of that. */
-    GroupTable writtenUnder(List<Long> keys) {
+    /**
+     * Whoever wrote a table could put anything in it, so these keys count for every position, whatever the table says of that.
+     *
+     * <p>Nor may its counts of saves leave no room for further ones. None counts as more than one for each microsecond before the
+     * write. That bound grows faster than any reader saves, so it never touches what the app goes on to write.
+     *
+     * @param timeMillis the certified time of the write
+     */
+    GroupTable writtenUnder(List<Long> keys, long timeMillis) {
         if (keys.isEmpty()) {
             return this;
         }
@@ -213,9 +220,16 @@ public final class GroupTable {
             for (TopicPartition partition : row.bookmarks.byPartition().keySet()) {
                 formerKeys.put(partition, latestOf(row.formerKeysOf(partition), keys));
             }
-            return new Row(row.usedAtMillis, row.bookmarks, formerKeys, row.bytes);
+            return new Row(row.usedAtMillis, withAtMost(timeMillis * 1000, row.bookmarks), formerKeys, row.bytes);
         });
         return new GroupTable(next, lostAtMillis, latestOf(formerWriters, keys));
+    }
+
+    private static Bookmarks withAtMost(long maxSaves, Bookmarks bookmarks) {
+        long saves = Math.min(bookmarks.nativeSaves(), maxSaves);
+        var savedBy = new HashMap<>(bookmarks.savedBy());
+        savedBy.replaceAll((partition, save) -> Math.min(save, saves));
+        return new Bookmarks(bookmarks.byPartition(), saves, savedBy);
     }
 
     private static List<Long> latestOf(List<Long> earlierKeys, List<Long> laterKeys) {

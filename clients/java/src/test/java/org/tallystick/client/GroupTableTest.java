@@ -78,9 +78,9 @@ class GroupTableTest {
         var other = new TopicPartition("orders", 1);
         commit("billing", ORDERS, 1, 100);
         commit("billing", other, 1, 100);
-        table = table.writtenUnder(List.of(7L));
+        table = table.writtenUnder(List.of(7L), day(100));
         commit("billing", other, 1, 100);
-        table = table.writtenUnder(List.of(8L));
+        table = table.writtenUnder(List.of(8L), day(100));
 
         GroupTable.Row stored = GroupTable.EMPTY
                 .withChanges(table.changesSince(GroupTable.EMPTY))

@@ -3,6 +3,8 @@ package org.tallystick.acceptance.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
@@ -267,6 +272,46 @@ class LastingPositionsTest {
         assertFails(Failure.POSITION_EXPIRED, () -> resume(fresh, topic, Start.end()));
         resume(fresh, topic, Start.earliest());
         assertThat(warnings).map(PositionWarning::reason).containsExactly(Reason.EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesOneWhoUsesUpTheCountOfSaves(boolean inTheGroupsTable) throws IOException {
+        String app = "counted-" + inTheGroupsTable;
+        TallyClient thief = newKeys(0, app);
+        TallyClient fresh = newKeys(0, app);
+        var lastOfAll = new Bookmarks(Map.of(), (1L << 62) - 1).withSaved(at(app, 1));
+        thief.appWideRegister(inTheGroupsTable ? "groups/" + GroupTable.indexOf("billing") : "group/billing")
+                .write(tableWithOneRow(inTheGroupsTable ? "billing" : "", lastOfAll))
+                .join();
+        revoke(thief, fresh);
+
+        for (TallyClient reader : List.of(fresh, newKeys(0, app))) {
+            try (SavedPositions saved = reader.savedPositions("billing")) {
+                long offset = 1
+                        + Objects.requireNonNull(
+                                        saved.load().join().byPartition().get(new TopicPartition(app, 0)))
+                                .nextOffset();
+                saved.save(at(app, offset)).join();
+                assertThat(saved.load().join().byPartition()).isEqualTo(at(app, offset));
+            }
+        }
+        assertThat(fresh.savedPositions("billing").load().join().byPartition()).isEqualTo(at(app, 3));
+    }
+
+    /** A register's value with one layer, whose one row has one position. */
+    private static byte[] tableWithOneRow(String group, Bookmarks bookmarks) throws IOException {
+        var changes = new ByteWriter().i64(0).u8(0).u32(1).string(group).bool(true);
+        changes.i64(0).bytes(bookmarks.encode()).u8(0).u32(0);
+        try (var packed = new DeflaterInputStream(new ByteArrayInputStream(changes.toArray()))) {
+            return new ByteWriter()
+                    .u8(2)
+                    .i64(1)
+                    .i64(0)
+                    .u32(0)
+                    .raw(packed.readAllBytes())
+                    .toArray();
+        }
     }
 
     @Test
