@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.consensus.health.JointChanges;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +34,6 @@ import org.tallystick.consensus.evidence.EvidenceFinder;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.ControlledShutdown;
 import org.tallystick.consensus.health.DiskState;
-import org.tallystick.consensus.health.Evictions;
 import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
@@ -126,7 +126,7 @@ public final class Replica {
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
     private final PreferredLeaders preferredLeaders;
-    private final Evictions evictions;
+    private final JointChanges jointChanges;
     private final ControlledShutdown shutdown;
     private final Rejoins rejoins;
 
@@ -215,7 +215,7 @@ public final class Replica {
         checkpointSchedule =
                 new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
-        evictions = new Evictions(env, partitions, peers, pacemaker);
+        jointChanges = new JointChanges(env, core, peers, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
@@ -472,7 +472,8 @@ public final class Replica {
             // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
             partitions.all().forEach(core::abandonProposals);
         }
-        pacemaker.tick(partitions.all());
+        jointChanges.tick();
+        pacemaker.tick();
         requestTimers.tick();
         locks.tick();
         uncertifiedBytes.tick(clock.now);
@@ -501,7 +502,6 @@ public final class Replica {
             summaries.step();
             evidence.step();
             preferredLeaders.step();
-            evictions.step();
             shutdown.step();
         }
     }
@@ -771,6 +771,11 @@ public final class Replica {
         @Override
         public long oldestLiveAsk(Partition partition) {
             return pacemaker.oldestLiveAsk(partition);
+        }
+
+        @Override
+        public boolean mayStartFromHead(Partition partition) {
+            return !pacemaker.isLeftToItsTimer(partition);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.catchup;
 
+import org.tallystick.consensus.health.PartitionTimes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -47,6 +48,7 @@ public final class LockExchange {
     private final TokenBucket[] answers;
 
     private final Map<Partition, Long> queriedAt = new HashMap<>();
+    private final Map<Partition, Long> heightRepeatedAt = new HashMap<>();
     private final Map<Partition, Set<Integer>> askedForStart = new HashMap<>();
     private final Set<Partition> waiting = new LinkedHashSet<>();
 
@@ -70,7 +72,19 @@ public final class LockExchange {
         NewView start = partition.isLeader() ? partition.viewVotes().start() : null;
         if (start != null && mayAnswer(member)) {
             answer(member, new NewViews(List.of(start)), 0);
+        } else if (mayRepeatLockHeight(partition)) {
+            heightRepeatedAt.put(partition, env.now());
+            core.repeatLockHeight(partition);
         }
+    }
+
+    /** A view may start without a new view message. Once it has a certificate, catching up brings the asker there. */
+    private boolean mayRepeatLockHeight(Partition partition) {
+        PartitionTimes times = timeout.timesOf(partition);
+        return partition.view() > 0
+                && partition.isStarted()
+                && times.certifiedAt() <= times.viewEnteredAt()
+                && env.since(heightRepeatedAt.getOrDefault(partition, Clock.NEVER)) >= Timings.SILENCE_MICROS;
     }
 
     public void onLockQuery(int member, Partition partition, long askerHeight) {
@@ -155,8 +169,10 @@ public final class LockExchange {
     /** A proposal that has waited a while for its view means that the view's start was missed. */
     public void askForMissedStarts() {
         core.forEachLateSlot(env.now() - QUERY_INTERVAL_MICROS, (partition, slot) -> {
-            if (slot.leaf.view() >= partition.view() + (partition.isStarted() ? 1 : 0)) {
+            if (slot.leaf.view() > partition.view()) {
                 env.effects().send(slot.proposer(), new ViewQuery(partition.id));
+            } else if (slot.leaf.view() == partition.view() && !partition.isStarted()) {
+                env.effects().broadcast(new ViewQuery(partition.id));
             }
         });
     }
@@ -175,13 +191,14 @@ public final class LockExchange {
                 && askedForStart
                         .computeIfAbsent(partition, _ -> new HashSet<>())
                         .add(proposer)) {
-            env.effects().send(proposer, new ViewQuery(partition.id));
+            env.effects().broadcast(new ViewQuery(partition.id));
         }
     }
 
     public void onEntered(Partition partition) {
         askedForStart.remove(partition);
         queriedAt.remove(partition);
+        heightRepeatedAt.remove(partition);
     }
 
     public void tick() {

@@ -157,7 +157,7 @@ public final class Checkpoints {
     }
 
     /** True once a certified checkpoint ties all that it holds to the group's present keys, or if it never had others. */
-    private boolean hasRekeyCheckpoint(Partition partition) {
+    boolean hasRekeyCheckpoint(Partition partition) {
         long rekeyHeight = epochs.rekeyHeight();
         return rekeyHeight <= partition.createdAt || epochs.lastRekeying() <= partition.chain.checkpointedIn();
     }

@@ -79,7 +79,7 @@ public final class Core {
         rounds = new Rounds(seat.size());
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
-        viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
+        viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
         follower = seat.ordersGovernance()
@@ -134,6 +134,8 @@ public final class Core {
                 case Statement.ViewChange change ->
                     partitions.ifHosted(
                             change.partition(), in -> viewChanges.onViewChange(in, change, envelope, index));
+                case Statement.LockHeight lock ->
+                    partitions.ifHosted(lock.partition(), in -> viewChanges.onLockHeight(envelope.signer(), in, lock));
                 case Statement.Progress progress -> {
                     var signed = new Signed<>(progress, envelope.proofOf(i));
                     if (signed.signer() != seat.member()
@@ -327,7 +329,17 @@ public final class Core {
     }
 
     public void repeatViewChange(Partition partition) {
-        viewChanges.announce(partition);
+        viewChanges.repeat(partition);
+    }
+
+    /** For a peer that may have missed the start of the present view. */
+    public void repeatLockHeight(Partition partition) {
+        viewChanges.stateLockHeight(partition);
+    }
+
+    /** True if, as far as this replica can tell, the next view could start without any locks being shown. That costs far less. */
+    public boolean needsNoNewView(Partition partition) {
+        return viewChanges.needsNoNewView(partition);
     }
 
     public void broadcastNewViews() {

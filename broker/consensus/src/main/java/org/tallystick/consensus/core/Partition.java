@@ -46,8 +46,11 @@ import org.tallystick.ledger.roster.Seat;
  * ask                                             raises the highest view asked for, within a limit; says AskView
  * enter            any to ENTERED                 raises the view, and backs nothing
  * announce                                        says ViewChange, with the lock
+ * stateLockHeight                                 says LockHeight
  * startFrom        RESUMED or ENTERED to STARTED  backs the chain up to the view's base
  * startAsLeader    ENTERED to LEADING             the same
+ * startFromHead    as those two                   backs nothing beyond its certified head
+ * awaitHigherBase  STARTED to ENTERED             only for a follower that backs nothing, and has not voted in the view
  * stopProposing    LEADING to STARTED
  * hold, back                                      stores a batch; back also extends the backed chain
  * prepare                                         raises the last prepared leaf; votes PREPARE
@@ -252,6 +255,26 @@ public final class Partition {
             stage = Stage.LEADING;
         }
         return stage == Stage.LEADING;
+    }
+
+    void stateLockHeight() {
+        check(maySpeak(), "a replica that must be silent announces no view change");
+        shared.groupCommit.say(new Statement.LockHeight(id, view, Math.max(lockHeight, certifiedHeight())));
+    }
+
+    /** The caller has found that no lock of a quorum lies above its certified head. */
+    void startFromHead() {
+        check(awaitsBase() && !needsRenewal() && maySpeak(), "a view has one base");
+        backUpTo(new Leaf(id, 0, certifiedHeight(), chain.certified().hash()));
+        stage = isLeader() ? Stage.LEADING : stage;
+    }
+
+    /** A follower may have started from its head, while its leader needs a lock above that. A restart would do the same. */
+    void awaitHigherBase(Leaf base) {
+        boolean isAtItsHead = awaitsFirstProposal() && lockView < view && chain.lastBacked() == null;
+        if (isAtItsHead && !isLeader() && base.height() > certifiedHeight()) {
+            stage = Stage.ENTERED;
+        }
     }
 
     /** A leader cannot take a proposal back within its view, so from now on it {@link #needsRenewal}. */
@@ -545,6 +568,15 @@ public final class Partition {
 
     public long certifiedHeight() {
         return chain.certifiedHeight();
+    }
+
+    boolean isLockedAboveItsHead() {
+        return lockHeight > certifiedHeight();
+    }
+
+    /** False while only a lock vouches for part of what the last recovery has kept. */
+    boolean hasCertifiedRecoveryBase() {
+        return recovery().number() == 0 || recovery().of(id).height() <= certifiedHeight();
     }
 
     public boolean isLockedBelowItsHead() {

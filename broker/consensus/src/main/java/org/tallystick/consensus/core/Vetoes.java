@@ -22,6 +22,9 @@ public interface Vetoes {
     /** Asks for a view that came before this time no longer count. */
     long oldestLiveAsk(Partition partition);
 
+    /** Whether a leader may start its view from its certified head. If not, it gathers locks and sends a new view message. */
+    boolean mayStartFromHead(Partition partition);
+
     /** Whether a leader that could start its view from these should wait for more. */
     boolean delaysStart(Partition partition, List<Signed<Statement.ViewChange>> viewChanges);
 }

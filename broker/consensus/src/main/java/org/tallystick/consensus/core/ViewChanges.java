@@ -16,18 +16,24 @@ import org.tallystick.ledger.roster.Seat;
  * PBFT's view change. Asking is not leaving: a replica joins in at f+1 asks, one of which must be honest, and leaves at a quorum,
  * by when enough honest members have asked to bring all the others along. The new leader then finds the base to build on, and
  * each follower fetches that base. When to ask in the first place is not decided here.
+ *
+ * <p>Mostly every lock is certified, and a view starts the short way: each replica states only the height of its lock, and starts
+ * from its own certified head once that is as high as a quorum's. Nothing is proved or passed on, so thousands of partitions can
+ * change together. Locks are shown, and a {@link NewView} is sent, only where that does not do.
  */
 final class ViewChanges {
     private final Seat seat;
     private final Clock clock;
+    private final Checkpoints checkpoints;
     private final Vetoes vetoes;
     private final PeerStatus peers;
     private final CoreListener listener;
     private final List<NewView> toBroadcast = new ArrayList<>();
 
-    ViewChanges(Seat seat, Clock clock, Vetoes vetoes, PeerStatus peers, CoreListener listener) {
+    ViewChanges(Seat seat, Clock clock, Checkpoints checkpoints, Vetoes vetoes, PeerStatus peers, CoreListener listener) {
         this.seat = seat;
         this.clock = clock;
+        this.checkpoints = checkpoints;
         this.vetoes = vetoes;
         this.peers = peers;
         this.listener = listener;
@@ -62,10 +68,60 @@ final class ViewChanges {
         }
     }
 
-    void announce(Partition partition) {
+    private void announce(Partition partition) {
+        stateLockHeight(partition);
+        if (!needsNoNewView(partition) || partition.viewVotes().of(partition.leader()).showedLockIn == partition.view()) {
+            showLockOnce(partition);
+        }
+    }
+
+    /** Either statement may have been lost. */
+    void repeat(Partition partition) {
+        stateLockHeight(partition);
+        showLock(partition);
+    }
+
+    void stateLockHeight(Partition partition) {
+        if (isLockHeightSound(partition)) {
+            partition.stateLockHeight();
+        }
+    }
+
+    /**
+     * A lock that ranks as high as a commit extends it, and so is as high. That fails only where thieves of retired keys have named a
+     * late view for an early certificate. Such a lock lies before the rekey checkpoint, or else below the head (P1).
+     */
+    private boolean isLockHeightSound(Partition partition) {
+        return partition.maySpeak() && checkpoints.hasRekeyCheckpoint(partition) && !partition.isLockedBelowItsHead();
+    }
+
+    boolean needsNoNewView(Partition partition) {
+        if (!isLockHeightSound(partition)
+                || partition.isLockedAboveItsHead()
+                || !partition.hasCertifiedRecoveryBase()
+                || !vetoes.mayStartFromHead(partition)) {
+            return false;
+        }
+        for (int member = 0; member < seat.size(); member++) {
+            ViewVotes.Nonce nonce = partition.viewVotes().of(member).nonce;
+            if (nonce != null && peers.isRejoining(member, nonce.boot())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void showLockOnce(Partition partition) {
+        if (partition.viewVotes().of(seat.member()).showedLockIn != partition.view()) {
+            showLock(partition);
+        }
+    }
+
+    private void showLock(Partition partition) {
         if (!partition.maySpeak()) {
             return;
         }
+        partition.viewVotes().of(seat.member()).showedLockIn = partition.view();
         var echoes = new ArrayList<Statement.Echo>();
         for (int member = 0; member < seat.size(); member++) {
             ViewVotes.Nonce nonce = partition.viewVotes().of(member).nonce;
@@ -81,13 +137,14 @@ final class ViewChanges {
      * an absurd view would silence its sender here for good, long after whatever ailed it was mended.
      */
     void onViewChange(Partition partition, Statement.ViewChange viewChange, Envelope envelope, int index) {
-        onAsk(envelope.signer(), partition, viewChange.view(), true);
-        if (envelope.signer() == partition.leader()
-                && viewChange.view() > partition.view()
-                && viewChange.view() <= partition.askedView()) {
-            // It has left the present view for good, which is as much its own word as a planned ask is. If that is
-            // true, a quorum has asked, so the more than f honest ones among them are enough to ask again.
-            listener.onAsk(envelope.signer(), partition, viewChange.view(), false);
+        int member = envelope.signer();
+        if (member != seat.member()) {
+            partition.viewVotes().of(member).showedLockIn = viewChange.view();
+        }
+        onLeft(member, partition, viewChange.view());
+        // A leader shows its lock only if it needs the others'.
+        if (member == partition.leader() && viewChange.view() == partition.view()) {
+            showLockOnce(partition);
         }
         if (viewChange.view() >= partition.view()
                 && (partition.hasForgotten() || partition.leaderOf(viewChange.view()) == seat.member())) {
@@ -97,10 +154,33 @@ final class ViewChanges {
         }
     }
 
+    /** The latest view stands here too. Within a view every height is true, so the lowest does. */
+    void onLockHeight(int member, Partition partition, Statement.LockHeight lock) {
+        ViewVotes.Said said = partition.viewVotes().of(member);
+        said.lockHeight = lock.view() == said.statedHeightIn ? Math.min(said.lockHeight, lock.height()) : lock.height();
+        said.statedHeightIn = lock.view();
+        onLeft(member, partition, lock.view());
+        if (lock.view() == partition.view() && !partition.isStarted()) {
+            partition.markChanged();
+        }
+    }
+
+    private void onLeft(int member, Partition partition, long forView) {
+        onAsk(member, partition, forView, true);
+        if (member == partition.leader() && forView > partition.view() && forView <= partition.askedView()) {
+            // It has left the present view for good, which is as much its own word as a planned ask is. If that is
+            // true, a quorum has asked, so the more than f honest ones among them are enough to ask again.
+            listener.onAsk(member, partition, forView, false);
+        }
+    }
+
     /** The inspector has checked it. Its quorum of view changes is reason enough to enter the view. */
     void onNewView(Partition partition, NewView start) {
         if (start.view() > partition.view()) {
             partition.enter(start.view(), CoreListener.Cause.PROOF);
+        }
+        if (start.view() == partition.view()) {
+            partition.awaitHigherBase(start.base());
         }
         if (start.view() == partition.view() && !partition.isStarted()) {
             partition.viewVotes().start = start;
@@ -114,14 +194,36 @@ final class ViewChanges {
         }
         NewView start = partition.viewVotes().start;
         if (start == null) {
-            if (partition.isLeader() && partition.maySpeak() && !partition.needsRenewal()) {
-                lead(partition);
+            if (partition.maySpeak() && !partition.needsRenewal()) {
+                startUnaided(partition);
             }
         } else if (partition.startFrom(start.base())) {
             partition.viewVotes().start = null;
         } else {
             listener.onLocksMissing(partition, List.of(partition.leader()));
         }
+    }
+
+    private void startUnaided(Partition partition) {
+        if (partition.awaitsBase() && headCoversAQuorum(partition) && (!partition.isLeader() || needsNoNewView(partition))) {
+            partition.startFromHead();
+        } else if (partition.isLeader()) {
+            if (partition.viewVotes().othersThatLeftFor(partition.view(), seat.member()) + 1 >= seat.quorum()) {
+                showLockOnce(partition);
+            }
+            lead(partition);
+        }
+    }
+
+    /**
+     * Whatever was committed in an earlier view is locked by an honest member of any quorum, and lies no higher than that lock. A
+     * certified head that is as high lies on one chain with it, and so extends it (P1, P2).
+     */
+    private boolean headCoversAQuorum(Partition partition) {
+        int covered = partition.viewVotes().othersLockedUpTo(partition.certifiedHeight(), partition.view(), seat.member());
+        // Its own lock needs no statement. Its view reaches the disk before any vote or proposal leaves.
+        covered += isLockHeightSound(partition) && !partition.isLockedAboveItsHead() ? 1 : 0;
+        return covered >= seat.quorum() && partition.hasCertifiedRecoveryBase();
     }
 
     /**

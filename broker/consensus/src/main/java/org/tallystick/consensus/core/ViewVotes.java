@@ -26,6 +26,13 @@ public final class ViewVotes {
 
         @Nullable
         Nonce nonce;
+
+        /** The view of its latest {@link Statement.ViewChange}, which is kept only where this replica needs it. */
+        long showedLockIn = -1;
+
+        // From its latest LockHeight.
+        long statedHeightIn = -1;
+        long lockHeight;
     }
 
     @Nullable
@@ -94,6 +101,25 @@ public final class ViewVotes {
             }
         }
         return highest;
+    }
+
+    /** How many other members have left for this view with a lock that is no higher than that. */
+    int othersLockedUpTo(long height, long view, int self) {
+        int count = 0;
+        for (int member = 0; member < said.size(); member++) {
+            Said each = of(member);
+            count += member != self && each.statedHeightIn == view && each.lockHeight <= height ? 1 : 0;
+        }
+        return count;
+    }
+
+    int othersThatLeftFor(long view, int self) {
+        int count = 0;
+        for (int member = 0; member < said.size(); member++) {
+            Said each = of(member);
+            count += member != self && (each.statedHeightIn == view || each.showedLockIn == view) ? 1 : 0;
+        }
+        return count;
     }
 
     List<Signed<Statement.ViewChange>> viewChangesFor(long view) {

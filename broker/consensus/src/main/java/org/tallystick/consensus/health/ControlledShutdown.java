@@ -9,25 +9,18 @@ import org.tallystick.consensus.env.Timings;
 import org.tallystick.ledger.wire.Standing;
 
 /**
- * Gives a stopping node's partitions to other leaders, a few at a time. Each goes by a planned view change, so nobody waits
+ * Gives a stopping node's partitions to other leaders. They go by a planned view change, so nobody waits
  * for a timeout, and the node leads and votes as usual meanwhile.
  */
 public final class ControlledShutdown {
     /** Time for the peers to hear of it, and to say so if they are stopping too. */
     private static final long NOTICE_MICROS = Timings.LEAST_PERIOD_MICROS / 2;
 
-    /** One step is taken at each heartbeat. */
-    private static final int STEPS = 25;
-
-    private static final int LEAST_PER_STEP = 8;
-
     private final Environment env;
     private final Partitions partitions;
     private final Peers peers;
     private final Pacemaker pacemaker;
     private long begunAt = Clock.NEVER;
-    private int perStep = LEAST_PER_STEP;
-    private int cursor;
     private boolean isDone;
 
     public ControlledShutdown(Environment env, Partitions partitions, Peers peers, Pacemaker pacemaker) {
@@ -42,7 +35,6 @@ public final class ControlledShutdown {
         if (!peers.isLeaving) {
             peers.isLeaving = true;
             begunAt = env.now();
-            perStep = Math.max(LEAST_PER_STEP, Math.ceilDiv(led(), STEPS));
         }
         if (peers.standing() != Standing.CURRENT) {
             return ShutdownProgress.POINTLESS;
@@ -73,15 +65,7 @@ public final class ControlledShutdown {
             return;
         }
         peers.refusesToLead = env.since(begunAt) >= Timings.HAND_OVER_MICROS;
-        List<Partition> all = partitions.all();
-        for (int looked = 0, handed = 0; looked < all.size() && handed < perStep; looked++) {
-            cursor = (cursor + 1) % all.size();
-            Partition partition = all.get(cursor);
-            if (partition.isLeader()) {
-                handOver(partition);
-                handed++;
-            }
-        }
+        partitions.all().stream().filter(Partition::isLeader).forEach(this::handOver);
     }
 
     /** In a rolling restart the member before this one is still cold, so one that has been well for a while comes first. */
@@ -97,7 +81,7 @@ public final class ControlledShutdown {
             }
         }
         if (chosen >= 0) {
-            pacemaker.plan(partition, chosen);
+            pacemaker.planJointly(partition, chosen);
         }
     }
 

@@ -60,9 +60,9 @@ public final class Heartbeats {
         certified.set(Catalog.GOVERNANCE_PARTITION, height);
     }
 
-    /** An accusation, or this node's stepping down, does not wait for the next heartbeat. */
+    /** An accusation, or a change in this node's fitness, does not wait for the next heartbeat. */
     public boolean hasNews() {
-        return (peers.accused() & ~saidAccused) != 0 || (saidFit && !peers.claimsToBeFit());
+        return (peers.accused() & ~saidAccused) != 0 || saidFit != peers.claimsToBeFit();
     }
 
     /** A peer may be waiting for the signatures of a recovery, and asks for no survey while it hears this node. */

@@ -40,9 +40,6 @@ public final class Lateness {
 
         long sentencedUntil = Clock.NEVER;
 
-        /** True if it was caught lying during its latest sentence, and was not only late. */
-        boolean hasLied;
-
         final Relapses relapses = new Relapses();
         long equivocations;
     }
@@ -177,7 +174,6 @@ public final class Lateness {
                     && !slot.leaf.batchHash().equals(proven.batchHash())) {
                 accounts[slot.proposer()].equivocations++;
                 sentence(slot.proposer(), "it showed this node one batch, and a quorum another");
-                accounts[slot.proposer()].hasLied = true;
             }
         }
     }
@@ -189,7 +185,6 @@ public final class Lateness {
                 sentence(
                         culprit.member(),
                         "there is evidence that it " + offence.offence().deed());
-                accounts[culprit.member()].hasLied = true;
             }
         }
     }
@@ -197,7 +192,6 @@ public final class Lateness {
     private void sentence(int member, String charge) {
         Account account = accounts[member];
         if (member != env.self() && !isSentenced(member)) {
-            account.hasLied = false;
             account.relapses.onTrouble(env.since(account.sentencedUntil));
             account.sentencedUntil = env.now() + account.relapses.stretch(Timings.SENTENCE_MICROS);
             env.effects()
@@ -212,10 +206,6 @@ public final class Lateness {
 
     boolean isSentenced(int member) {
         return env.now() < accounts[member].sentencedUntil;
-    }
-
-    boolean isSentencedForALie(int member) {
-        return isSentenced(member) && accounts[member].hasLied;
     }
 
     long equivocations(int member) {

@@ -27,9 +27,6 @@ public final class Pacemaker {
     private final Consumer<Partition> onBlame;
     private final ViewChangeQueue queue;
 
-    /** The members that were unfit at the last tick. */
-    private long unfit;
-
     private long stalledAt = Clock.NEVER;
 
     /** @param oldestSliceSince since when the oldest slice that could be logged has waited, or NEVER */
@@ -59,14 +56,6 @@ public final class Pacemaker {
         return isUnfit && isAnyMemberFit();
     }
 
-    /** True if the leader is to be left, this replica would lead next, and it has not asked yet. */
-    boolean mayTakeOver(Partition partition) {
-        return partition.maySpeak()
-                && partition.leaderOf(nextFitView(partition, partition.view() + 1, partition.leader())) == env.self()
-                && leavesAtOnce(partition)
-                && mayPlan(partition);
-    }
-
     /** If none is, each next leader would be left at once too, as fast as the network allows. So all are left to their timers. */
     private boolean isAnyMemberFit() {
         for (int member = 0; member < env.seat().size(); member++) {
@@ -77,7 +66,8 @@ public final class Pacemaker {
         return false;
     }
 
-    private boolean isLeftToItsTimer(Partition partition) {
+    /** True once more than f leaders in a row have been left. No short cut that liars could misuse is taken from then on (P8). */
+    public boolean isLeftToItsTimer(Partition partition) {
         return timeout.timesOf(partition).leadersLeft > env.seat().maxFaulty();
     }
 
@@ -92,9 +82,12 @@ public final class Pacemaker {
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
         if (own == null || !own.blames() || env.since(own.at()) >= timeout.answerMicros()) {
-            long from = Math.max(partition.view() + 1, partition.askedView());
-            want(partition, nextFitView(partition, from, partition.leader()), true);
+            want(partition, viewToComplainFor(partition), true);
         }
+    }
+
+    private long viewToComplainFor(Partition partition) {
+        return nextFitView(partition, Math.max(partition.view() + 1, partition.askedView()), partition.leader());
     }
 
     private void want(Partition partition, long view, boolean blames) {
@@ -119,18 +112,25 @@ public final class Pacemaker {
         ask(partition, view, blames);
     }
 
-    /** Others may have given up on a leader a moment before this replica does. It joins them now. */
-    public void tick(List<Partition> partitions) {
+    public void tick() {
         queue.onTick();
-        long newlyUnfit = peers.unfit() & ~unfit;
-        unfit = peers.unfit();
-        for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {
-            Partition partition = partitions.get(i);
-            if ((newlyUnfit >> partition.leader() & 1) != 0
-                    && leavesAtOnce(partition)
-                    && partition.viewVotes().supporters(partition.view() + 1, oldestLiveAsk(partition), true) > 0) {
-                complain(partition);
-            }
+    }
+
+    /** Like {@link #complain}, for one of many partitions of a leader that all have given up. A change that is cheap need not queue. */
+    void leaveJointly(Partition partition) {
+        if (core.needsNoNewView(partition)) {
+            ask(partition, viewToComplainFor(partition), true);
+        } else {
+            complain(partition);
+        }
+    }
+
+    /** The same for {@link #plan}. */
+    void planJointly(Partition partition, long view) {
+        if (!core.needsNoNewView(partition)) {
+            plan(partition, view);
+        } else if (mayPlan(partition)) {
+            ask(partition, view, false);
         }
     }
 

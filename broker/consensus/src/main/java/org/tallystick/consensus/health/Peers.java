@@ -158,10 +158,6 @@ public final class Peers {
         return isShunned(member) && lateness.isSentenced(member);
     }
 
-    boolean isShunnedAsALiar(int member) {
-        return isShunned(member) && lateness.isSentencedForALie(member);
-    }
-
     public MemberConduct conduct(int member) {
         return new MemberConduct(isShunned(member), lateness.equivocations(member));
     }
@@ -264,6 +260,16 @@ public final class Peers {
         if (missed != before) {
             env.effects().missed(missed);
         }
+    }
+
+    /** One bit for each unfit member that the other honest ones find unfit too, so that asking to leave it is not in vain. */
+    long givenUp() {
+        long givenUp = 0;
+        for (Peer peer : others) {
+            boolean isPlain = isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
+            givenUp |= isPlain ? 1L << peer.member : 0;
+        }
+        return givenUp & unfit;
     }
 
     public long unfit() {

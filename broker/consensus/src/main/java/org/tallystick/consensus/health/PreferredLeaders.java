@@ -1,6 +1,5 @@
 package org.tallystick.consensus.health;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -15,17 +14,10 @@ import org.tallystick.consensus.env.Timings;
  * the quietest partition, then twice as many at each step. So a member that fails again has had little traffic to delay.
  */
 public final class PreferredLeaders {
-    /** More at once would delay the votes of other partitions. */
-    private static final int HANDED_PER_HEARTBEAT = 2;
-
     private static final class Return {
-        /** The partitions of the present step that are still to be handed over. */
-        final ArrayDeque<Partition> due = new ArrayDeque<>();
-
         /** The size of the last step, or 0 before the first. */
         int size;
 
-        long beganAt;
         long handedAt = Clock.NEVER;
         final Relapses relapses = new Relapses();
     }
@@ -56,38 +48,32 @@ public final class PreferredLeaders {
             lookedAt = env.now();
             borrowed = partitions.all().stream().filter(this::mayHandBack).toList();
         }
-        int handed = 0;
         for (Peer peer : peers.others()) {
             Return back = returns[peer.member];
-            if (back.size > 0 && peer.wellSince > back.beganAt) {
+            if (back.size > 0 && peer.wellSince > back.handedAt) {
                 back.relapses.onTrouble(env.since(back.handedAt));
                 back.size = 0;
-                back.due.clear();
             }
             if (peers.hasServedProbation(peer.member)) {
                 takeStepIfDue(peer.member, back);
-                for (; !back.due.isEmpty() && handed < HANDED_PER_HEARTBEAT; handed++) {
-                    handBack(back.due.remove());
-                    back.handedAt = env.now();
-                }
             }
         }
     }
 
     private void takeStepIfDue(int member, Return back) {
-        if (borrowed.isEmpty()
-                || !back.due.isEmpty()
-                || (back.size > 0 && env.since(back.handedAt) < back.relapses.stretch(Timings.RETURN_STEP_MICROS))) {
+        if (back.size > 0 && env.since(back.handedAt) < back.relapses.stretch(Timings.RETURN_STEP_MICROS)) {
             return;
         }
-        borrowed.stream()
+        List<Partition> due = borrowed.stream()
                 .filter(partition -> partition.leaderOf(0) == member && mayHandBack(partition))
                 .sorted(Comparator.comparingLong(partition -> timeout.timesOf(partition).certifiedAt))
                 .limit(Math.max(1, 2 * back.size))
-                .forEach(back.due::add);
-        if (!back.due.isEmpty()) {
-            back.beganAt = env.now();
-            back.size = back.due.size();
+                .toList();
+        int members = env.seat().size();
+        due.forEach(partition -> pacemaker.planJointly(partition, (partition.view() / members + 1) * members));
+        if (!due.isEmpty()) {
+            back.handedAt = env.now();
+            back.size = due.size();
         }
     }
 
@@ -98,13 +84,6 @@ public final class PreferredLeaders {
                 && partition.isStarted()
                 && env.wallMillis() < partition.chain.checkpointDueAtMillis()
                 && pacemaker.mayPlan(partition);
-    }
-
-    private void handBack(Partition partition) {
-        if (mayHandBack(partition)) {
-            int members = env.seat().size();
-            pacemaker.plan(partition, (partition.view() / members + 1) * members);
-        }
     }
 
     /** How many partitions this node led for other members when it last looked. */

@@ -59,6 +59,20 @@ public sealed interface Statement extends Encodable {
         }
     }
 
+    /** The short form of a {@link ViewChange}: "I will never again vote below this view, and my lock is no higher than this." */
+    record LockHeight(int partition, long view, long height) implements Statement {
+        public LockHeight {
+            requireU32(partition);
+            requireU64(view);
+            requireU64(height);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(6).u32(partition).i64(view).i64(height);
+        }
+    }
+
     /** "This view is above any that I had asked for when I heard of this member's start with this nonce." */
     record Echo(int member, long boot) implements Encodable {
         static Echo read(ByteReader in) {
@@ -136,6 +150,7 @@ public sealed interface Statement extends Encodable {
             case 3 -> new AskView(in.u32(), in.u64(), in.bool());
             case 4 -> new ViewChange(in.u64(), Leaf.read(in), in.list(Group.MAX_SIZE, Echo::read));
             case 5 -> new Progress(in.u64(), in.i64(), in.u64());
+            case 6 -> new LockHeight(in.u32(), in.u64(), in.u64());
             default -> throw new MalformedException("unknown kind of statement");
         };
     }

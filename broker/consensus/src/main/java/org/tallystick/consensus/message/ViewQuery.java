@@ -5,7 +5,7 @@ import static org.tallystick.ledger.codec.MalformedException.requireU32;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 
-/** Asks a leader to send its {@link NewView} again. */
+/** Asks for the start of the present view: its leader's {@link NewView}, or else each member's {@link Statement.LockHeight}. */
 public record ViewQuery(int partition) implements PeerMessage {
     static final int TYPE = 8;
 

@@ -1,5 +1,6 @@
 package org.tallystick.faults.lies;
 
+import org.tallystick.ledger.roster.LeaderSchedule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,6 +31,19 @@ final class NewViewLies extends LieFamily {
         }
     }
 
+    private static final Comparator<Leaf> BY_RANK = Comparator.comparingLong(Leaf::view).thenComparingLong(Leaf::height);
+
+    private static final List<Lie> NEEDING_A_START = List.of(
+            Lie.TWO_STARTS_FOR_ONE_VIEW,
+            Lie.NEW_VIEW_IGNORES_A_LOCK,
+            Lie.NEW_VIEW_WITH_TOO_FEW_REPORTS,
+            Lie.NEW_VIEW_WITHHELD,
+            Lie.INHERITED_CHAIN_REPLACED,
+            Lie.INHERITED_CHAIN_CUT_SHORT);
+
+    /** Views that would start the short way, and in which it has asked for the locks all the same. True once it has sent a start. */
+    private final Map<Term, Boolean> drawnOut = recent(8192);
+
     private final Map<Term, Plot> plots = recent(8192);
     private final Map<Term, Map<Integer, Signed<Statement.ViewChange>>> honestReports = recent(8192);
 
@@ -42,9 +56,11 @@ final class NewViewLies extends LieFamily {
         if (message instanceof Envelope envelope && !host.accomplices().contains(peer)) {
             for (int i = 0; i < envelope.statements().size(); i++) {
                 if (envelope.statements().get(i) instanceof Statement.ViewChange viewChange) {
+                    var term = new Term(viewChange.partition(), viewChange.view());
                     honestReports
-                            .computeIfAbsent(new Term(viewChange.partition(), viewChange.view()), _ -> new TreeMap<>())
+                            .computeIfAbsent(term, _ -> new TreeMap<>())
                             .put(peer, new Signed<>(viewChange, envelope.proofOf(i)));
+                    startIfDrawnOut(term);
                 }
             }
         }
@@ -57,6 +73,7 @@ final class NewViewLies extends LieFamily {
             return List.of(message);
         }
         return switch (message) {
+            case Envelope envelope -> withLocksShown(envelope);
             case NewViews _ when host.isVictim(peer) && liar.tells(Lie.NEW_VIEW_WITHHELD) -> List.of();
             case NewViews starts ->
                 List.of(new NewViews(starts.views().stream()
@@ -66,6 +83,44 @@ final class NewViewLies extends LieFamily {
             when proposal.entries().stream().anyMatch(entry -> isReplaced(peer, entry)) -> List.of();
             default -> List.of(message);
         };
+    }
+
+    /** Its honest replica mostly sends no new view message to lie about. A leader that shows its lock is shown the others'. */
+    private List<PeerMessage> withLocksShown(Envelope envelope) {
+        var shown = new ArrayList<Statement>();
+        for (Statement statement : envelope.statements()) {
+            if (statement instanceof Statement.LockHeight(int partition, long view, long height)
+                    && LeaderSchedule.leader(partition, view, host.seat().size()) == liar.member()
+                    && NEEDING_A_START.stream().anyMatch(liar::always)) {
+                drawnOut.putIfAbsent(new Term(partition, view), false);
+                shown.add(new Statement.ViewChange(view, forger.noLock(partition), List.of()));
+            }
+        }
+        return shown.isEmpty() || shown.size() >= Envelope.MAX_STATEMENTS
+                ? List.of(envelope)
+                : List.of(envelope, liar.invent(shown));
+    }
+
+    private void startIfDrawnOut(Term term) {
+        var unproven = new NewView(term.view, forger.noLock(term.partition), null, List.of());
+        Collection<Signed<Statement.ViewChange>> reports = reportsFor(unproven);
+        if (drawnOut.getOrDefault(term, true)
+                || plots.containsKey(term)
+                || reports.size() + host.accomplices().size() < host.seat().quorum()) {
+            return;
+        }
+        drawnOut.put(term, true);
+        Leaf base = reports.stream()
+                .map(signed -> signed.statement().lock())
+                .max(BY_RANK)
+                .orElseThrow();
+        QuorumProof proof = known.ranges(term.partition).stream()
+                .map(CertifiedRange::certificate)
+                .filter(certificate -> certificate.leaf().equals(base))
+                .findFirst()
+                .orElse(null);
+        var starts = new NewViews(List.of(new NewView(term.view, base, proof, reportsUpTo(base, unproven))));
+        liar.peers().forEach(peer -> say(peer, starts).forEach(told -> liar.send(peer, told)));
     }
 
     private boolean isReplaced(int peer, Proposal.Entry entry) {
@@ -127,7 +182,7 @@ final class NewViewLies extends LieFamily {
     private @Nullable Plot lowestValidStart(NewView start, Batch base) {
         List<Leaf> locks = reportsFor(start).stream()
                 .map(signed -> signed.statement().lock())
-                .sorted(Comparator.comparingLong(Leaf::view).thenComparingLong(Leaf::height))
+                .sorted(BY_RANK)
                 .toList();
         int needed = host.seat().quorum() - host.accomplices().size();
         if (locks.size() < needed || !start.base().outranks(locks.get(needed - 1))) {

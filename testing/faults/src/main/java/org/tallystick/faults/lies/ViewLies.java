@@ -25,19 +25,18 @@ final class ViewLies extends LieFamily {
             return List.of(message);
         }
         List<Statement> changed = envelope.statements().stream()
-                .map(statement ->
-                        statement instanceof Statement.ViewChange viewChange ? falsify(peer, viewChange) : statement)
+                .map(statement -> switch (statement) {
+                    case Statement.ViewChange viewChange -> falsify(peer, viewChange);
+                    case Statement.LockHeight lock -> falsify(peer, lock);
+                    default -> statement;
+                })
                 .toList();
         return List.of(changed.equals(envelope.statements()) ? envelope : liar.sign(changed));
     }
 
     private Statement falsify(int peer, Statement.ViewChange viewChange) {
         int partition = viewChange.partition();
-        // It denies its lock, in the hope that the next leader drops a committed batch.
-        if (liar.tells(Lie.LOCK_HIDDEN)
-                || (liar.always(Lie.VOTES_FOR_A_RIVAL)
-                        && host.hearsRival(peer, host.dateMillis())
-                        && liar.told(Lie.VOTES_FOR_A_RIVAL))) {
+        if (hidesLockFrom(peer)) {
             return new Statement.ViewChange(viewChange.view(), forger.noLock(partition), viewChange.echoes());
         }
         if (liar.tells(Lie.LOCK_INVENTED)) {
@@ -47,6 +46,24 @@ final class ViewLies extends LieFamily {
             return new Statement.ViewChange(viewChange.view(), lock, viewChange.echoes());
         }
         return viewChange;
+    }
+
+    private Statement falsify(int peer, Statement.LockHeight lock) {
+        long height = lock.height();
+        if (hidesLockFrom(peer)) {
+            height = 0;
+        } else if (liar.tells(Lie.LOCK_INVENTED)) {
+            height++;
+        }
+        return new Statement.LockHeight(lock.partition(), lock.view(), height);
+    }
+
+    /** It denies its lock, in the hope that the next view drops a committed batch. */
+    private boolean hidesLockFrom(int peer) {
+        return liar.tells(Lie.LOCK_HIDDEN)
+                || (liar.always(Lie.VOTES_FOR_A_RIVAL)
+                        && host.hearsRival(peer, host.dateMillis())
+                        && liar.told(Lie.VOTES_FOR_A_RIVAL));
     }
 
     /** Tells a member with amnesia that it may vote again in the present view. */

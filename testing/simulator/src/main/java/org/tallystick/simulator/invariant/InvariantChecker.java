@@ -70,6 +70,7 @@ public final class InvariantChecker {
     private final List<SyncedState> synced = new ArrayList<>();
     private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
     private final Map<Digest, BitSet> attesters;
+    private final Set<Term> entered = new HashSet<>();
     private final Set<Term> begun = new HashSet<>();
     private final long[] highestCounterSent;
     private final long[] lastSignedInRecovery;
@@ -433,6 +434,11 @@ public final class InvariantChecker {
                 requireSynced(member, disk.partition(viewChange.partition()).view >= viewChange.view(), statement);
                 votesOf(viewChange.partition(), viewChange.view()).onReport(member, viewChange);
             }
+            case Statement.LockHeight lock -> {
+                requireSynced(member, disk.partition(lock.partition()).view >= lock.view(), statement);
+                votesOf(lock.partition(), lock.view()).onReport(member, lock);
+                onLockHeight(member, lock);
+            }
             case Statement.Progress progress -> {
                 requireSynced(member, disk.counter() >= progress.counter(), statement);
                 highestCounterSent[member] = progress.counter();
@@ -488,9 +494,25 @@ public final class InvariantChecker {
                 () -> honestMembers.nameOf(member) + " sent " + TraceFormat.statement(statement, messageRecord));
     }
 
-    private void onNewView(int member, NewView start) {
-        if (begun.add(new Term(start.partition(), start.view()))) {
+    /** A view may start without a word from its leader, so it counts once that has entered it. */
+    private void onLockHeight(int member, Statement.LockHeight lock) {
+        int size = honestMembers.size();
+        boolean isChange = lock.view() > LeaderSchedule.firstViewOf((int) LeaderSchedule.recoveryOf(lock.view()), size);
+        if (isChange && LeaderSchedule.leader(lock.partition(), lock.view(), size) == member) {
+            onViewChange(member, new Term(lock.partition(), lock.view()));
+        }
+    }
+
+    private void onViewChange(int member, Term term) {
+        if (entered.add(term)) {
             world.record(Milestone.VIEW_CHANGE, honestMembers.nameOf(member));
+        }
+    }
+
+    private void onNewView(int member, NewView start) {
+        var term = new Term(start.partition(), start.view());
+        onViewChange(member, term);
+        if (begun.add(term)) {
             long inherited =
                     start.base().height() - messageRecord.log(start.partition()).size();
             if (inherited > 0) {

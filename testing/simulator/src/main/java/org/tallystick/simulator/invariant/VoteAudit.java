@@ -224,6 +224,17 @@ final class VoteAudit {
         voter.reportedView = Math.max(voter.reportedView, viewChange.view());
     }
 
+    void onReport(int member, Statement.LockHeight lock) {
+        Voter voter = voters.get(member);
+        Leaf owed = voter.lockOwed;
+        // A lock of a later view may be a lower one, unless the replica's own was binding.
+        boolean isBinding = owed != null && SyncedState.reaches(binding.get(owed.view()), owed);
+        Invariant.REPORT_SHOWS_THE_LOCK.require(
+                owed == null || !isBinding || owed.view() >= lock.view() || lock.height() >= owed.height(),
+                () -> honestMembers.nameOf(member) + " stated height " + lock.height() + " after committing " + owed);
+        voter.reportedView = Math.max(voter.reportedView, lock.view());
+    }
+
     void onAmnesia(int member) {
         Voter voter = voters.get(member);
         voter.forgottenView =

@@ -86,6 +86,7 @@ public final class TraceFormat {
                         + (viewChange.echoes().isEmpty()
                                 ? ""
                                 : " echoes " + all(viewChange.echoes(), echo -> "" + echo.member()));
+            case Statement.LockHeight lock -> "LEFT p" + lock.partition() + " v" + lock.view() + " h" + lock.height();
             case Statement.Progress progress -> "#" + progress.counter();
         };
     }

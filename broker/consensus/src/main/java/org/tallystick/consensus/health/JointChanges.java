@@ -1,0 +1,89 @@
+package org.tallystick.consensus.health;
+
+import java.util.Arrays;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
+
+/**
+ * Changes the views of many partitions together, so that no message has to wait for its own: all those of a leader that the group has
+ * given up, and all that this node must renew after its restart. Progress does not rest on it (P8). See journal/the-joint-view-change.md.
+ */
+public final class JointChanges {
+    private final Environment env;
+    private final Core core;
+    private final Peers peers;
+    private final Pacemaker pacemaker;
+
+    // By member: when it was last told of the views that it may have missed, and how often it has needed that.
+    private final long[] toldAt;
+    private final Relapses[] returns;
+
+    private long givenUp;
+    private long nextLookAt = Clock.NEVER;
+
+    public JointChanges(Environment env, Core core, Peers peers, Pacemaker pacemaker) {
+        this.env = env;
+        this.core = core;
+        this.peers = peers;
+        this.pacemaker = pacemaker;
+        toldAt = new long[env.seat().size()];
+        Arrays.fill(toldAt, Clock.NEVER);
+        returns = new Relapses[env.seat().size()];
+        Arrays.setAll(returns, _ -> new Relapses());
+    }
+
+    /** Call it after {@link Peers#update}. */
+    public void tick() {
+        if (!peers.isCaughtUp() || !peers.isQuorumVoting()) {
+            nextLookAt = Clock.NEVER;
+            return;
+        }
+        long newlyGivenUp = peers.givenUp() & ~givenUp;
+        givenUp = peers.givenUp();
+        if (newlyGivenUp != 0 || env.now() >= nextLookAt) {
+            boolean isBusy = askForAll();
+            nextLookAt = env.now() + (isBusy ? env.tuning().heartbeatMicros() : Timings.RETURN_STEP_MICROS);
+        }
+        tellThoseWhoReturn();
+    }
+
+    /** Returns false if no partition needs a change. */
+    private boolean askForAll() {
+        boolean isBusy = false;
+        for (Partition partition : core.partitions().all()) {
+            if ((givenUp >> partition.leader() & 1) != 0) {
+                if (partition.maySpeak() && pacemaker.leavesAtOnce(partition)) {
+                    pacemaker.leaveJointly(partition);
+                    isBusy = true;
+                }
+            } else if (partition.needsRenewal() && core.needsNoNewView(partition)) {
+                pacemaker.planJointly(partition, partition.view() + env.seat().size());
+                isBusy = true;
+            }
+        }
+        return isBusy;
+    }
+
+    /** Catching up shows a member the views that have a certificate. Of the others it would learn only once work waited there. */
+    private void tellThoseWhoReturn() {
+        boolean isDue = false;
+        for (Peer peer : peers.others()) {
+            int member = peer.member;
+            if (peer.isSurveyed
+                    && peer.backInTouchAt > toldAt[member]
+                    && env.since(toldAt[member]) >= returns[member].stretch(Timings.RETURN_STEP_MICROS)) {
+                returns[member].onTrouble(env.since(toldAt[member]));
+                toldAt[member] = env.now();
+                isDue = true;
+            }
+        }
+        if (isDue) {
+            core.partitions().all().stream()
+                    .filter(partition -> partition.view() > 0 && partition.awaitsFirstProposal())
+                    .forEach(core::repeatLockHeight);
+        }
+    }
+}
