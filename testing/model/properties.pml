@@ -98,6 +98,12 @@ inline noteCommit(r, v, b) {
     fi
 }
 
+inline noteHeadStart(r, v) {
+    /* It starts from a certified batch, and from below a lock that some replica holds. */
+    milestone("head-start", replica[r].certified != GENESIS);
+    milestone("head-start-below-a-lock", !isSettled(r, replica[next(r)].lock) && replica[next(r)].lockView < v)
+}
+
 inline noteRejoin(r) {
     /* Its present view's echoes demand more than it has, and an earlier view's do not. */
     milestone("rejoin-on-earlier-echoes", !isEchoedIn(r, replica[r].view) && replica[next(r)].echoedLock[replica[r].view] != NO_RANK &&

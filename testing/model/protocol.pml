@@ -71,6 +71,7 @@ typedef Replica {
     int attests[VIEWS];
     byte highestAsk;
     byte lowestLock[VIEWS];   /* The lowest rank of a lock in its ViewChanges. No rule prefers a higher one. */
+    byte statedHeight[VIEWS]; /* With HEAD_START: the lowest height in its LockHeights. */
     byte echoedLock[VIEWS];   /* The same, among those that echo the nonce, */
     byte echoedHeight[VIEWS]  /* and the lowest height among those. */
 }
@@ -256,7 +257,17 @@ inline ask(r, v) {
 /* ViewChanges.announce: a ViewChange states the lock, and echoes a nonce only in views above the one noted for it. */
 #define lower(x, y)    x = ((y) < x -> (y) : x)
 
+/* Partition.stateLockHeight: a LockHeight states how high the lock is, or the certified head if that is higher. */
+#ifdef BUG_STATES_ITS_HEAD
+#define heightToState(r) height(replica[r].certified)
+#else
+#define heightToState(r) (isSettled(r, replica[r].lock) -> height(replica[r].certified) : height(replica[r].lock))
+#endif
+
 inline announce(r, v) {
+#ifdef HEAD_START
+    lower(replica[r].statedHeight[v], heightToState(r));
+#endif
     lower(replica[r].lowestLock[v], lockRank(r));
     if
     :: v >= replica[r].echoesFrom ->
@@ -284,6 +295,22 @@ inline announce(r, v) {
 #define awaitsBase(r)  (!replica[r].isStarted && replica[r].prepared == NO_BATCH)
 #endif
 #define mayStart(r, v, b) (replica[r].view == (v) && has(proofs.bases[v], b) && awaitsBase(r) && hasPathTo(r, b))
+
+/*
+ * ViewChanges.headCoversAQuorum and Partition.startFromHead: a replica starts from its certified head once that is as high as a quorum's
+ * stated heights. Partition.awaitHigherBase takes that back, as a restart does.
+ */
+#ifdef BUG_LOCK_COUNTS_AS_HEAD
+#define reaches(r, p, v) (replica[p].statedHeight[v] <= height(replica[r].lock))
+#else
+#define reaches(r, p, v) (replica[p].statedHeight[v] <= height(replica[r].certified))
+#endif
+#ifdef BUG_HEAD_START_ON_TOO_FEW
+#define headCoversAQuorum(r, v) (reaches(r, 0, v) || reaches(r, 1, v) || reaches(r, 2, v))
+#else
+#define headCoversAQuorum(r, v) quorum(reaches(r, 0, v), reaches(r, 1, v), reaches(r, 2, v))
+#endif
+#define mayStartFromHead(r, v) (replica[r].view == (v) && (v) > 0 && maySpeak(r) && awaitsBase(r) && headCoversAQuorum(r, v))
 
 /* ---- Power cuts and lost disks ---- */
 
@@ -433,7 +460,8 @@ inline begin() {
     for (i : 0 .. 2) {
         emptyDisk(i);
         for (j : 0 .. LAST_VIEW) {
-            replica[i].lowestLock[j] = NO_RANK
+            replica[i].lowestLock[j] = NO_RANK;
+            replica[i].statedHeight[j] = NO_RANK
         }
     }
     dropNonce()

@@ -35,7 +35,12 @@ c_track "&lastToLose" "1" "UnMatched"
 #else
 #define NEW_BITS     0
 #endif
-#define REPLICA_BITS (7 + NEW_BITS + 4 * VIEW_BITS + 4 * BATCH_BITS + VIEWS * 2 * SET_BITS + LAST_VIEW * (5 + ECHO_BITS))
+#ifdef HEAD_START
+#define STATED_BITS  2
+#else
+#define STATED_BITS  0
+#endif
+#define REPLICA_BITS (7 + NEW_BITS + 4 * VIEW_BITS + 4 * BATCH_BITS + VIEWS * 2 * SET_BITS + LAST_VIEW * (5 + STATED_BITS + ECHO_BITS))
 #define REPLICA_BYTES ((REPLICA_BITS + 7) / 8)
 #define PROOF_BYTES  ((2 + 2 * VIEW_BITS + VIEWS * 3 * SET_BITS + LAST_VIEW * 5 + 7) / 8)
 
@@ -160,6 +165,8 @@ c_code {
                 put(&own[r], SET_BITS, renamedSet(commits[r][v], name));
                 if (v > 0) {
                     put(&own[r], 5, lowestLock[r][v]);
+                    /* A stated height counts only while some replica can still vote in that view. */
+                    put(&own[r], STATED_BITS, least(votesFrom[0], least(votesFrom[1], votesFrom[2])) <= v ? replica[r].statedHeight[v] : NO_RANK);
                 }
                 if (v > 0 && LOSSES > 0) {
                     put(&own[r], 5, replica[r].echoedLock[v]);

@@ -4,6 +4,10 @@
 #error "Give -DVIEWS (1 to 6), -DHEIGHTS (0 to 3) and -DLOSSES (0 to 3)."
 #endif
 
+#if defined(HEAD_START) && (!defined(ANY_ORDER) || HEIGHTS > 2)
+#error "HEAD_START needs ANY_ORDER, as rule 4 of the schedule does not hold for it, and at most two heights."
+#endif
+
 #include "protocol.pml"
 #include "properties.pml"
 #include "placement.pml"
@@ -106,6 +110,12 @@ end:
         printf("Replica %d starts view %d from batch %d.\n", R, V, B);
         backUpTo(R, B); passTurn(R); afterStep()
     } }
+#ifdef HEAD_START
+    :: atomic { chooseView(mayStartFromHead); d_step {
+        printf("Replica %d starts view %d from its certified head.\n", R, V);
+        noteHeadStart(R, V); backUpTo(R, replica[R].certified); afterStep()
+    } }
+#endif
     :: atomic { chooseReplica(canRejoin); d_step {
         printf("Replica %d rejoins.\n", R);
         noteRejoin(R); rejoin(R); passTurn(FREE); afterStep()

@@ -311,7 +311,10 @@ public final class Replica {
                 }
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
             }
-            case Envelope envelope -> core.onEnvelope(envelope);
+            case Envelope envelope -> {
+                peers.onEnvelopeHeard();
+                core.onEnvelope(envelope);
+            }
             case Heartbeat heartbeat -> {
                 heartbeats.receive(peer, heartbeat);
                 core.onHeartbeat(sender, heartbeat, inspected.recoverySigners());
@@ -428,6 +431,9 @@ public final class Replica {
         strain.onSynced();
         proposer.onFlushed();
         core.onFlushed(envelopes);
+        if (!envelopes.isEmpty()) {
+            peers.onEnvelopeSent();
+        }
     }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
@@ -452,7 +458,8 @@ public final class Replica {
     }
 
     private long nextTickAt() {
-        return requestTimers.isIdle() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
+        long dueAt = requestTimers.isIdle() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
+        return Math.min(dueAt, peers.nextUpdateAt(tickedAt));
     }
 
     private void tick() {

@@ -26,6 +26,8 @@ class DeadLinksTest {
     private final MemoryGroup.Host home = group.hosts.get(HOME);
     private final MemoryGroup.Host leader = group.hosts.get(LEADER);
 
+    private int partitionsGivenUp;
+
     @BeforeEach
     void createPartitions() {
         group.createPartitions(MEMBERS);
@@ -33,7 +35,7 @@ class DeadLinksTest {
 
     @AfterEach
     void noLeaderHasChanged() {
-        assertThat(group.hosts).allMatch(host -> host.replica.status().leaderChanges() == 0);
+        assertThat(group.hosts).allMatch(host -> host.replica.status().leaderChanges() == partitionsGivenUp);
     }
 
     @Test
@@ -82,6 +84,8 @@ class DeadLinksTest {
 
         cut(HOME, 2, 3, 4);
         assertThat(home.replica.status().standing()).isEqualTo(Standing.CUT_OFF);
+        // It led the governance log and one more.
+        partitionsGivenUp = 2;
 
         cut(HOME);
         assertThat(home.replica.status().standing()).isEqualTo(Standing.CURRENT);

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
-import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
@@ -76,7 +75,7 @@ class EquivocationTest {
         seven.submit(0, 0, 0, List.of(PARTITION), new byte[1]);
         seven.runUntil(() -> next.height(PARTITION) == 1);
 
-        assertThat(said).containsSubsequence(NewViews.class, Statement.ViewChange.class, Proposal.class);
+        assertThat(said.subList(0, said.indexOf(Proposal.class))).contains(Statement.LockHeight.class);
     }
 
     private void proposeToTheLast(Function<Proposal.Entry, List<Proposal.Entry>> instead) {

@@ -196,18 +196,28 @@ class LeaderHealthTest {
 
     @Test
     void aPauseAsLongAsACollectorsCostsALeaderNothing() {
-        leader.holdsBackUntil = group.now + 150 * MILLISECOND;
+        leader.holdsBackUntil = group.now + 70 * MILLISECOND;
         trade(SECOND);
 
         assertThat(home.replica.status().leaderChanges()).isZero();
     }
 
     @Test
-    void aLeaderThatFreezesForAMomentLosesOnlyThePartitionsThatAreUsedMeanwhile() {
+    void aLeaderWhoseProposalsStallForAMomentKeepsItsPartitions() {
+        delay(leader, 150 * MILLISECOND, (_, message) -> message instanceof Proposal);
+        trade(1);
+        leader.reaches = (_, _) -> true;
+        trade(SECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLeaderThatFreezesForAMomentLosesItsPartitionsButIsNotSentenced() {
         leader.holdsBackUntil = group.now + 500 * MILLISECOND;
         trade(1_000 * MILLISECOND);
 
-        assertThat(ledBy(LEADER)).isEqualTo(89);
+        assertThat(ledBy(LEADER)).isZero();
         assertThat(isShunned(LEADER)).isFalse();
     }
 
@@ -382,6 +392,8 @@ class LeaderHealthTest {
         delay(leader, 400 * MILLISECOND, (_, message) -> message instanceof Proposal);
         var stayedOut = new ArrayList<Long>();
         for (int partition : idlePartitionsOf(LEADER).subList(0, 2)) {
+            group.runUntil(() -> home.replica.viewOf(partition) % MEMBERS == 0);
+            pass(SECOND);
             timeToPublishIn(partition);
             stayedOut.add(group.runUntil(() -> !isShunned(LEADER)));
             pass(SECOND);
@@ -491,7 +503,7 @@ class LeaderHealthTest {
         List<Integer> busiest = its.subList(0, 12);
         group.submit(HOME, 0, 1, busiest, new byte[1]);
 
-        group.runUntil(() -> ledBy(LEADER) > 1);
+        group.runUntil(() -> ledBy(LEADER) > 0);
         var led = new ArrayList<Integer>();
         for (int step = 0; step < 3; step++) {
             pass(500 * MILLISECOND);
@@ -501,8 +513,8 @@ class LeaderHealthTest {
         }
 
         assertThat(led)
-                .as("one, two and four from each of six, beside the one that it kept")
-                .containsExactly(7, 19, 43);
+                .as("one, two and four from each of six")
+                .containsExactly(6, 18, 42);
         group.runUntil(() -> ledBy(LEADER) == 90);
     }
 
@@ -511,7 +523,7 @@ class LeaderHealthTest {
         var returns = new ArrayList<Long>();
         for (int freeze = 0; freeze < 2; freeze++) {
             loseEverythingInAFreeze(freeze);
-            group.runUntil(() -> ledBy(LEADER) > 1);
+            group.runUntil(() -> ledBy(LEADER) > 0);
             returns.add(group.runUntil(() -> ledBy(LEADER) == 90));
             pass(2 * SECOND);
         }
@@ -523,6 +535,6 @@ class LeaderHealthTest {
         leader.holdsBackUntil = group.now + 800 * MILLISECOND;
         group.submit(HOME, 0, nextSequence, idlePartitionsOf(LEADER), new byte[1]);
         pass(SECOND);
-        assertThat(ledBy(LEADER)).isOne();
+        assertThat(ledBy(LEADER)).isZero();
     }
 }

@@ -332,6 +332,7 @@ class LostTopicTest {
         group.hosts.getFirst().sends = message -> !(message instanceof Proposal) || overheard.add(message);
         group.govern(new CreateTopic("lost", 1));
         LockChain lock = firstLockIn(overheard);
+        group.needsNewViews = true;
         recover(1, kept, lock);
         MemoryGroup.Host leader = group.hosts.getFirst();
         var liesTold = new AtomicInteger();

@@ -92,6 +92,9 @@ final class MemoryGroup {
     /** By default a slice stays valid through every recovery, so that only the rule under test can keep it out. */
     int signsForRecovery = LeaderSchedule.MAX_RECOVERY;
 
+    /** As if each view change met a batch under way: no stated height lets a view start, so its leader sends a new view message. */
+    boolean needsNewViews;
+
     private final Random random = new Random(1);
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -507,9 +510,20 @@ final class MemoryGroup {
         public void flush(Flush flush) {
             later(syncMicros, () -> {
                 List<Envelope> envelopes = envelopeSigner.syncAndSign(flush);
-                envelopes.forEach(this::broadcast);
+                envelopes.forEach(envelope -> broadcast(needsNewViews ? withHighLocks(envelope) : envelope));
                 replica.onFlushed(envelopes);
             });
+        }
+
+        private Envelope withHighLocks(Envelope envelope) {
+            List<Statement> changed = envelope.statements().stream()
+                    .map(statement -> statement instanceof Statement.LockHeight(int partition, long view, long _)
+                            ? new Statement.LockHeight(partition, view, Integer.MAX_VALUE)
+                            : statement)
+                    .toList();
+            return changed.equals(envelope.statements())
+                    ? envelope
+                    : Envelope.sign(roster, 0, member, keys.get(member).signing(), changed);
         }
 
         @Override

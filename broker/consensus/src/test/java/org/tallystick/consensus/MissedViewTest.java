@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.consensus.message.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
-/** An idle partition goes to view 1 while one member is down. Nothing tells that member so until the first proposal, which needs its vote. */
+/** An idle partition goes to view 1 while one member is down. What would tell that member so on its return is lost, up to the first proposal, which needs its vote. */
 class MissedViewTest {
     private static final int MEMBERS = 7;
     private static final int PARTITION = 1;
@@ -36,7 +37,9 @@ class MissedViewTest {
         group.hosts.get(leaderOf(0)).lie(new Statement.AskView(PARTITION, 1, false));
         group.runFor(SECOND);
         group.restartInView(ABSENT, PARTITION, 0, null);
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != ABSENT || !(message instanceof Envelope));
         group.runFor(3 * SECOND);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
         assertThat(group.hosts.get(LEADER).replica.views()).containsEntry(PARTITION, 1L);
         assertThat(group.hosts.get(ABSENT).replica.views()).containsEntry(PARTITION, 0L);
     }
@@ -61,7 +64,7 @@ class MissedViewTest {
             group.runFor(MILLISECOND);
         }
 
-        assertThat(sent).filteredOn(ViewQuery.class::isInstance).hasSize(1);
+        assertThat(sent).filteredOn(ViewQuery.class::isInstance).as("one to each peer").hasSize(MEMBERS - 1);
         assertThat(timeToPublishWithTwoDown()).isLessThan(PROMPT_MICROS);
     }
 

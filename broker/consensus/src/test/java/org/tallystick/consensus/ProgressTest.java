@@ -304,6 +304,7 @@ class ProgressTest {
     void aLiarCannotHaveOneLockWrittenAndReleasedOverAndOver() {
         int partition = partitionsOfTheLeader(1).getFirst();
         Batch certified = publishIn(partition);
+        group.needsNewViews = true;
         leader.sends = message -> !(message instanceof NewViews);
         leader.broadcast(lockOn(proposalOf(MEMBERS, certified)));
         group.runFor(2 * SECOND);
@@ -431,6 +432,7 @@ class ProgressTest {
         group.submit(0, 0, 0, List.of(partition), new byte[1]);
         group.runUntil(() -> follower.height(partition) == 1);
         var certified = Objects.requireNonNull(follower.log.get(partition)).getFirst();
+        group.needsNewViews = true;
         leader.sends = message -> !(message instanceof NewViews);
         leader.lie(new Statement.AskView(partition, MEMBERS, false));
         group.runFor(SECOND / 2);

@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.proof.Phase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -81,6 +82,12 @@ class ViewChangeLimitsTest {
         group.runFor(2 * SECOND);
     }
 
+    /** The others still hear it, so the home is left to its own timers. */
+    private void hideTheLeaderFromTheHome() {
+        leader.reaches = (to, _) -> to != HOME;
+        group.runFor(2 * SECOND);
+    }
+
     private void blame(long view, int... members) {
         for (int member : members) {
             group.hosts.get(member).lie(new Statement.AskView(PARTITION, view, true));
@@ -94,7 +101,7 @@ class ViewChangeLimitsTest {
     @Test
     void aReplicaStartsOnlySoManyChangesToEachLeaderAndThenTheRestHaveTheirTurn() {
         group.createPartitions(MANY);
-        stopTheLeader();
+        hideTheLeaderFromTheHome();
         List<Statement.AskView> asks = unheardAsks();
 
         publishTo(ledBy(LEADER));
@@ -135,10 +142,16 @@ class ViewChangeLimitsTest {
     void aMemberThatStartsNoViewsHoldsUpNoChangeToAnother() {
         int idler = 5;
         group.createPartitions(MANY);
-        stopTheLeader();
+        // A lock without a certificate makes each change a costly one, which waits in a queue.
+        loseEverywhere(message -> message instanceof Envelope envelope
+                && envelope.statements().stream()
+                        .anyMatch(said -> said instanceof Statement.Vote vote && vote.phase() == Phase.COMMIT));
+        publishTo(ledBy(LEADER));
+        group.runFor(SECOND / 20);
+        loseEverywhere(_ -> false);
+        leader.isUp = false;
         group.hosts.get(idler).sends = message -> !(message instanceof NewViews || message instanceof Proposal);
 
-        publishTo(ledBy(LEADER));
         group.runFor(SECOND / 2);
 
         assertThat(ledBy(LEADER))
@@ -171,7 +184,7 @@ class ViewChangeLimitsTest {
     @Test
     void futileAsksGrowRarerUntilASilentPeerIsHeardAgain() {
         group.createPartitions(MEMBERS);
-        stopTheLeader();
+        hideTheLeaderFromTheHome();
         List<Statement.AskView> asks = unheardAsks();
         publishTo(List.of(PARTITION));
         group.runFor(50 * SECOND);
@@ -333,6 +346,7 @@ class ViewChangeLimitsTest {
 
     @Test
     void aLiarThatPretendsToRejoinCannotEndEachViewBeforeItStarts() {
+        group.needsNewViews = true;
         group.createPartitions(MEMBERS);
         var boot = new AtomicLong();
         var starts = new LinkedHashMap<PeerMessage, Runnable>();

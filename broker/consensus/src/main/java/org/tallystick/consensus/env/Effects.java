@@ -33,7 +33,7 @@ public interface Effects {
      */
     void absent(long members);
 
-    /** Bit m is set while member m has missed a heartbeat that the rest of a quorum has sent. It is only a hint for its clients. */
+    /** Bit m is set while member m is silent, and the rest of a quorum goes on without it. It is only a hint for its clients. */
     default void missed(long members) {}
 
     /** Asks this member's node in a group above this one. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0. */

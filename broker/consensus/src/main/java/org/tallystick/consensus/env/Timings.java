@@ -22,6 +22,9 @@ public final class Timings {
     /** A peer that is not heard for this long is out of touch, and a question to it is taken for lost. */
     public static final long SILENCE_MICROS = SECOND;
 
+    /** A peer that leaves the votes unanswered for this long is missed. It is a beat, a late tick, and a collector's pause twice over. */
+    public static final long MISSED_MICROS = 80 * MILLISECOND;
+
     // A partition's timer.
 
     /** Half of the least timeout. It is long enough that only a fault runs the timer out. */

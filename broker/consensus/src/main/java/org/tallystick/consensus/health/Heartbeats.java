@@ -32,6 +32,7 @@ public final class Heartbeats {
     private long number;
     private boolean saidFit;
     private long saidAccused;
+    private long saidMissed;
 
     public Heartbeats(
             Environment env,
@@ -60,9 +61,12 @@ public final class Heartbeats {
         certified.set(Catalog.GOVERNANCE_PARTITION, height);
     }
 
-    /** An accusation, or a change in this node's fitness, does not wait for the next heartbeat. */
+    /** An accusation, a missed member, a change in this node's fitness, or a beat that it owes does not wait for the next heartbeat. */
     public boolean hasNews() {
-        return (peers.accused() & ~saidAccused) != 0 || saidFit != peers.claimsToBeFit();
+        return (peers.accused() & ~saidAccused) != 0
+                || (peers.beats.missed() & ~saidMissed) != 0
+                || saidFit != peers.claimsToBeFit()
+                || env.now() >= peers.beats.beatDueAt();
     }
 
     /** A peer may be waiting for the signatures of a recovery, and asks for no survey while it hears this node. */
@@ -78,6 +82,8 @@ public final class Heartbeats {
         long accused = peers.accused();
         saidFit = isFit;
         saidAccused = accused;
+        saidMissed = peers.beats.missed();
+        peers.beats.onHeartbeatSent();
         number++;
         var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
         core.onSendingHeartbeat(number);
@@ -95,6 +101,7 @@ public final class Heartbeats {
             }
             var opinion = new Heartbeat.Opinion(
                     accused,
+                    saidMissed,
                     peers.isLeaving,
                     strain.micros(),
                     queueMicros,
@@ -165,6 +172,7 @@ public final class Heartbeats {
         peer.missesThisNode = heartbeat.wantsSurvey() && (heartbeat.opinion().accused() >> env.self() & 1) != 0;
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), env.now());
+        peers.onOpinionHeard();
         Heartbeat.Fitness fitness = heartbeat.opinion().fitness();
         peer.hasRoom = fitness.hasRoom();
         peer.wallAheadMillis =

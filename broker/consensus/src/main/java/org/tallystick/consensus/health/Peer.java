@@ -36,6 +36,12 @@ public final class Peer {
 
     long heardAt = Clock.NEVER;
 
+    /** When this node sent the first envelope since then, or MAX_VALUE. */
+    long owesSince = Long.MAX_VALUE;
+
+    /** For how long it has lately been silent beyond what it owed. */
+    final RecentPeak gaps = new RecentPeak(Timings.PERIOD_HALF_LIFE_MICROS);
+
     /** What was sent to it before then may have been lost. */
     long backInTouchAt = Clock.NEVER;
 
@@ -47,6 +53,7 @@ public final class Peer {
 
     // From its latest heartbeat.
     long accused;
+    long missed;
     private boolean isLeaving;
     /** From its disk, its processor and the queues on its links. */
     long strainMicros;
@@ -106,6 +113,7 @@ public final class Peer {
     void hear(Heartbeat.Opinion opinion, long now) {
         heartbeatAt = now;
         accused = opinion.accused();
+        missed = opinion.missed();
         isLeaving = opinion.isStopping();
         queueMicros = Math.min(opinion.queueMicros(), Strain.MAX_MICROS);
         strainMicros = Math.min(opinion.strainMicros(), Strain.MAX_MICROS - queueMicros) + queueMicros;

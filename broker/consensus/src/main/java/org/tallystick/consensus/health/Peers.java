@@ -18,6 +18,7 @@ public final class Peers {
     private final Lateness lateness;
     private final Shortage shortage;
     private final List<Peer> others;
+    final BeatDetector beats;
 
     /** What its peers' heights say. It says the same itself, unless it is away for a {@link Shortage}. */
     private Standing byHeights = Standing.CATCHING_UP;
@@ -27,6 +28,7 @@ public final class Peers {
 
     private boolean isSelfFit;
     private boolean isQuorumVoting;
+    private boolean isAlerted;
 
     private long updatedAt = Clock.NEVER;
 
@@ -40,7 +42,6 @@ public final class Peers {
     private long unfit;
 
     private long absent;
-    private long missed;
 
     /** True once the node is about to stop. See {@link ControlledShutdown}. */
     boolean isLeaving;
@@ -54,6 +55,7 @@ public final class Peers {
         this.lateness = lateness;
         this.shortage = shortage;
         others = usual.others();
+        beats = new BeatDetector(env, usual);
     }
 
     public Peer get(int member) {
@@ -89,6 +91,27 @@ public final class Peers {
         }
         lateness.onHeard(peer);
         peer.heardAt = env.now();
+        peer.owesSince = Long.MAX_VALUE;
+    }
+
+    public void onEnvelopeHeard() {
+        beats.onEnvelopeHeard();
+    }
+
+    public void onEnvelopeSent() {
+        beats.onEnvelopeSent();
+    }
+
+    /** By when to {@link #update} again, if that was last done at this time. */
+    public long nextUpdateAt(long lastAt) {
+        if (beats.hasNews()) {
+            return lastAt;
+        }
+        return Math.min(beats.beatDueAt(), isAlerted ? lastAt + Timings.TICK_MICROS : Long.MAX_VALUE);
+    }
+
+    void onOpinionHeard() {
+        isAlerted = beats.isAlerted();
     }
 
     void onSaidFit(Peer peer, boolean saysFit) {
@@ -135,7 +158,11 @@ public final class Peers {
     }
 
     private boolean seemsFit(Peer peer) {
-        return !lateness.isMissed(peer) && mayBeVoting(peer.member);
+        return !isMissedByAQuorum(peer) && !lateness.isMissed(peer) && mayBeVoting(peer.member);
+    }
+
+    private boolean isMissedByAQuorum(Peer peer) {
+        return (beats.missedByAQuorum() >> peer.member & 1) != 0;
     }
 
     boolean mayBeVoting(int member) {
@@ -228,6 +255,8 @@ public final class Peers {
         if (standing != Standing.CUT_OFF || quorumHeardAt != quorumHeardBefore) {
             updateStanding(remembersItsVotes);
         }
+        beats.update(elapsedMicros, quorumHeardAt);
+        onOpinionHeard();
         lateness.update(elapsedMicros, standing == Standing.CURRENT);
         countAccusers();
         isQuorumVoting = IntStream.range(0, env.seat().size())
@@ -245,28 +274,13 @@ public final class Peers {
         if (absent != absentBefore) {
             env.effects().absent(absent);
         }
-        reportMissed();
-    }
-
-    /** Silence counts only up to the time by which the rest of a quorum was heard, so this node's own pause names nobody. */
-    private void reportMissed() {
-        long before = missed;
-        missed = 0;
-        for (Peer peer : others) {
-            if (quorumHeardAt - peer.heardAt > env.tuning().heartbeatMicros() + Timings.TICK_MICROS) {
-                missed |= 1L << peer.member;
-            }
-        }
-        if (missed != before) {
-            env.effects().missed(missed);
-        }
     }
 
     /** One bit for each unfit member that the other honest ones find unfit too, so that asking to leave it is not in vain. */
     long givenUp() {
         long givenUp = 0;
         for (Peer peer : others) {
-            boolean isPlain = isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
+            boolean isPlain = isMissedByAQuorum(peer) || isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
             givenUp |= isPlain ? 1L << peer.member : 0;
         }
         return givenUp & unfit;

@@ -73,6 +73,7 @@ public record Heartbeat(
 
     /**
      * @param accused bit m is set if the sender thinks that member m should lead nothing
+     * @param missed bit m is set if member m has fallen silent while the rest of a quorum goes on
      * @param isStopping the sender is about to stop, and wants to be handed no partition
      * @param strainMicros how much the sender's own disk and processor delay a slice at present
      * @param queueMicros how much the queues on its links delay a slice at present
@@ -85,6 +86,7 @@ public record Heartbeat(
      */
     public record Opinion(
             long accused,
+            long missed,
             boolean isStopping,
             long strainMicros,
             long queueMicros,
@@ -102,7 +104,7 @@ public record Heartbeat(
         /** From a node that says nothing of its links, its disk and its clock. */
         public Opinion(
                 long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, long heard) {
-            this(accused, isStopping, strainMicros, 0, clockMicros, echoMicros, heard, new Fitness(true, 0), 0);
+            this(accused, 0, isStopping, strainMicros, 0, clockMicros, echoMicros, heard, new Fitness(true, 0), 0);
         }
 
         /** From a node that has had no heartbeat of the receiver's. */
@@ -112,6 +114,7 @@ public record Heartbeat(
 
         static Opinion read(ByteReader in) {
             return new Opinion(
+                    in.i64(),
                     in.i64(),
                     in.bool(),
                     in.u64(),
@@ -126,6 +129,7 @@ public record Heartbeat(
         @Override
         public void write(ByteWriter out) {
             out.i64(accused)
+                    .i64(missed)
                     .bool(isStopping)
                     .i64(strainMicros)
                     .i64(queueMicros)

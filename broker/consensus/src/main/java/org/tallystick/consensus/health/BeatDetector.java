@@ -1,0 +1,118 @@
+package org.tallystick.consensus.health;
+
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
+
+/**
+ * Notices a member that has frozen, by the beat of the votes. A node answers every envelope within a tick, with one of its own or else
+ * with a heartbeat. So a peer that leaves this node's envelope unanswered, while the rest of a quorum goes on, is <i>missed</i>.
+ *
+ * <p>Nothing is held against a member for that, and progress does not rest on it (P8). See journal/a-detector-on-the-voting-beat.md.
+ */
+final class BeatDetector {
+    private final Environment env;
+    private final UsualDelay usual;
+
+    /** When it heard the first envelope that it has not answered, or MAX_VALUE. */
+    private long owesSince = Long.MAX_VALUE;
+
+    // One bit for each member.
+    private long missed;
+    private long missedByAQuorum;
+
+    BeatDetector(Environment env, UsualDelay usual) {
+        this.env = env;
+        this.usual = usual;
+    }
+
+    void onEnvelopeHeard() {
+        owesSince = Math.min(owesSince, env.now());
+    }
+
+    void onEnvelopeSent() {
+        onHeartbeatSent();
+        for (Peer peer : usual.others()) {
+            peer.owesSince = Math.min(peer.owesSince, env.now());
+        }
+    }
+
+    void onHeartbeatSent() {
+        owesSince = Long.MAX_VALUE;
+    }
+
+    /** By when it must send a heartbeat, unless it sends an envelope. */
+    long beatDueAt() {
+        return owesSince == Long.MAX_VALUE ? owesSince : owesSince + Timings.TICK_MICROS;
+    }
+
+    /** Silence counts only up to the time by which the rest of a quorum was heard, so this node's own pause names nobody. */
+    void update(long elapsedMicros, long quorumHeardAt) {
+        for (Peer peer : usual.others()) {
+            peer.gaps.age(elapsedMicros);
+            peer.gaps.add(Math.min(overdueMicros(peer, quorumHeardAt), Timings.MAX_DISTANCE_MICROS));
+        }
+        // Where more than f peers have lately paused, pauses are usual, and no other leader would do better.
+        long allowedMicros = Math.max(Timings.MISSED_MICROS, 2 * usual.ofMoreThanF(peer -> peer.gaps.micros()));
+        long before = missed;
+        missed = 0;
+        for (Peer peer : usual.others()) {
+            missed |= overdueMicros(peer, quorumHeardAt) > allowedMicros ? 1L << peer.member : 0;
+        }
+        if (missed != before) {
+            env.effects().missed(missed);
+        }
+        missedByAQuorum = countReports();
+    }
+
+    private long overdueMicros(Peer peer, long quorumHeardAt) {
+        if (peer.heardAt == Clock.NEVER) {
+            return 0;
+        }
+        long dueAt = peer.heardAt + env.tuning().heartbeatMicros();
+        if (peer.owesSince < dueAt) {
+            dueAt = Math.min(dueAt, peer.owesSince + peer.roundTripMicros);
+        }
+        return Math.max(0, quorumHeardAt - dueAt);
+    }
+
+    /** With f + 1 reports, the liars could turn one honest node's lost packet into the fall of an honest leader. */
+    private long countReports() {
+        long byAQuorum = 0;
+        for (long rest = missed; rest != 0; rest &= rest - 1) {
+            long member = Long.lowestOneBit(rest);
+            int reports = 1;
+            for (Peer peer : usual.others()) {
+                reports += (peer.missed & member) != 0 && (missed >> peer.member & 1) == 0 ? 1 : 0;
+            }
+            byAQuorum |= reports >= env.seat().quorum() ? member : 0;
+        }
+        return byAQuorum;
+    }
+
+    /** True if the latest heartbeat has completed a quorum of reports, so that the next update should not wait. */
+    boolean hasNews() {
+        return missed != missedByAQuorum && (countReports() & ~missedByAQuorum) != 0;
+    }
+
+    /** True if a peer misses a member that this node may be about to miss too. */
+    boolean isAlerted() {
+        long reported = 0;
+        long expected = 0;
+        for (Peer peer : usual.others()) {
+            if (peer.heardAt != Clock.NEVER && (missed >> peer.member & 1) == 0) {
+                reported |= peer.missed;
+                expected |= 1L << peer.member;
+            }
+        }
+        return (reported & expected) != 0;
+    }
+
+    long missed() {
+        return missed;
+    }
+
+    long missedByAQuorum() {
+        return missedByAQuorum;
+    }
+}
