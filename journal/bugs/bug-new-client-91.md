@@ -9,6 +9,20 @@ With scripted members the error comes with that checkpoint and not without it. T
 One recovery is enough, if it loses nothing but a trailing checkpoint.
 
 **Fix.** The `Cursor` also remembers its last batch with a message. If the signed bases give up its head and not that batch, it goes back there and subscribes anew.
-A start or a saved position that itself names a lost checkpoint still ends with `DIVERGED`. It holds no earlier hash, so nothing shows that the messages before it were kept.
+
+**Second fix, for starts and saved positions.** One that named a lost checkpoint still ended with `DIVERGED`, because it held no earlier hash. Now a position at a checkpoint also holds the last batch with messages.
+`span`, `proveExtension` and a start at a checkpoint fetch that batch, and `LastMessages` checks that it is in the checkpoint's log. The cursor goes back to it, and checks it like any saved position.
+It also goes back if the new log contradicts the checkpoint below the base, and judges a jump to a trim point by that batch.
+
+| Option | Why not |
+|---|---|
+| Keep the checkpoint's parent hash, which its header has | An idle partition has many checkpoints in a row. |
+| Hold nothing more, and go on if the recovery's base has the same offset | The base may be a lock that a later view abandoned, with as many other messages. It also fails once the base has expired. |
+| Let each checkpoint state the last batch with messages | It needs no fetch, but changes a signed format and every replica's state for a rare case. |
+
+**Cost.** One batch is read for each idle partition, as for any saved position. The gateway needs only offsets, so it asks `spanOfOffsets`.
+
+**What no position can show.** If the last message had expired when the position was taken, the trim point stands in, and a loss that reaches below the trim point gives `DIVERGED`. So does the loss of a checkpoint whose position
+the previous release saved, or that was taken while no member served the batch within the request's timeout.
 
 **Test.** `LostCheckpointTest`.

@@ -89,7 +89,7 @@ final class FirstLevelPositions {
     }
 
     private CompletableFuture<Void> collect(TopicPartition partition, Map<RegisterOfKeys, LastValue> values) {
-        return client.span(partition).thenCompose(span -> {
+        return client.spanOfOffsets(partition).thenCompose(span -> {
             if (span.possiblyStale()) {
                 throw new ClientException(
                         Failure.UNAVAILABLE,

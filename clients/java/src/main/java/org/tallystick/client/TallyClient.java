@@ -146,9 +146,14 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.proveExtension(saved));
     }
 
-    /** Which offsets a partition holds. */
+    /** Which offsets a partition holds, as positions that can be saved. */
     public CompletableFuture<LogSpan> span(TopicPartition partition) {
         return call(() -> driver.engine.queries().span(partition));
+    }
+
+    /** Cheaper than {@link #span} in an idle partition. Do not save its end, which the loss of a mere checkpoint would make void. */
+    public CompletableFuture<LogSpan> spanOfOffsets(TopicPartition partition) {
+        return call(() -> driver.engine.queries().spanOfOffsets(partition));
     }
 
     /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */

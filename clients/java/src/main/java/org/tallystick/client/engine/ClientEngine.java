@@ -115,7 +115,7 @@ public final class ClientEngine {
     }
 
     public SubscriberEngine newSubscriber(MessageHandler handler) {
-        var subscriber = new SubscriberEngine(scheduler, trusted, routes, topics, forks, handler, closers::remove);
+        var subscriber = new SubscriberEngine(scheduler, trusted, routes, topics, forks, queries::withLastMessages, handler, closers::remove);
         open(subscriber, subscriber::close);
         return subscriber;
     }
@@ -149,7 +149,7 @@ public final class ClientEngine {
                 place -> {
                     var newest = new ProvenCheckpoint(trusted, place.partition(), saved);
                     QuorumQuery.run(
-                            routes.main(place.group()), newest, answers -> newest.conclude(saved, answers, result));
+                            routes.main(place.group()), newest, answers -> newest.conclude(saved, answers, queries::withLastMessages, result));
                 },
                 result::completeExceptionally);
         return result;

@@ -4,8 +4,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.metadata.TopicDirectory.Place;
@@ -15,6 +18,7 @@ import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.LastMessages;
 import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
@@ -26,6 +30,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.PlacementProof;
@@ -54,11 +59,40 @@ public final class LogQueries {
     }
 
     public CompletableFuture<LogSpan> span(TopicPartition name) {
+        return in(name, this::extent).thenCompose(extent -> {
+            LogSpan span = extent.span();
+            return extent.endsInCheckpoint()
+                    ? withLastMessages(span.end())
+                            .thenApply(end -> new LogSpan(span.start(), end, span.possiblyStale()))
+                    : CompletableFuture.completedFuture(span);
+        });
+    }
+
+    /** Reads no batch, so its end is not for saving. */
+    public CompletableFuture<LogSpan> spanOfOffsets(TopicPartition name) {
         return in(name, this::extent).thenApply(Extent::span);
     }
 
+    /** Adds the last batch with messages to a position at a checkpoint. If no member shows that in time, it stays as it is. */
+    CompletableFuture<Position> withLastMessages(Position checkpoint) {
+        var last = new LastMessages(trusted, checkpoint);
+        long offset = checkpoint.nextOffset() - 1;
+        if (offset < 0) {
+            return CompletableFuture.completedFuture(last.atGenesis());
+        }
+        var trimmed = new AtomicReference<>(checkpoint);
+        return in(
+                        checkpoint.topicPartition(),
+                        place -> lookUp(
+                                place,
+                                offset,
+                                range -> last.at(range) != null,
+                                trimPoint -> trimmed.set(last.atTrimPoint(trimPoint))))
+                .handle((found, error) -> error == null ? found.map(last::at).orElse(trimmed.get()) : checkpoint);
+    }
+
     /** @param heads also knows what the last recovery kept */
-    private record Extent(LogSpan span, ProvenHead heads) {}
+    private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint) {}
 
     private CompletableFuture<Extent> extent(Place place) {
         var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
@@ -70,12 +104,11 @@ public final class LogQueries {
                     ProvenCheckpoint checkpoint = some.inquiry();
                     ProvenHead end = heads.inquiry();
                     // The two are asked side by side, so the checkpoint may be the newer.
-                    var newest = checkpoint.head().height() > end.head().height()
-                            ? checkpoint.positionIn(place.name())
-                            : end.positionIn(place.name());
+                    boolean isNewer = checkpoint.head().height() > end.head().height();
+                    var newest = isNewer ? checkpoint.positionIn(place.name()) : end.positionIn(place.name());
                     var span = new LogSpan(
                             checkpoint.trimPointIn(place.name()), newest, heads.answers() < trusted.members.quorum());
-                    return new Extent(span, end);
+                    return new Extent(span, end, isNewer || end.isCheckpoint());
                 });
     }
 
@@ -116,17 +149,26 @@ public final class LogQueries {
      */
     private CompletableFuture<Optional<VerifiedRange>> rangeAt(
             Place place, long offset, ProvenHead heads, LongConsumer onTrimPoint) {
+        return lookUp(
+                place,
+                offset,
+                range -> range.firstBatchHolds(offset) && !heads.disowns(range),
+                trimPoint -> onTrimPoint.accept(trimPoint.nextOffset()));
+    }
+
+    private CompletableFuture<Optional<VerifiedRange>> lookUp(
+            Place place, long offset, Predicate<VerifiedRange> isWanted, Consumer<Position> onTrimPoint) {
         return new BatchLookup(
                         scheduler,
                         trusted,
                         routes.main(place.group()),
                         place.partition(),
                         id -> new ToNode.Locate(id, place.partition(), offset),
-                        range -> range.firstBatchHolds(offset) && !heads.disowns(range),
+                        isWanted,
                         () -> extent(place).thenApply(later -> {
-                            long trimOffset = later.span().start().nextOffset();
-                            onTrimPoint.accept(trimOffset);
-                            return offset < trimOffset;
+                            Position trimPoint = later.span().start();
+                            onTrimPoint.accept(trimPoint);
+                            return offset < trimPoint.nextOffset();
                         }))
                 .start();
     }

@@ -32,11 +32,20 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
      * @param view as in a {@link Position}, or 0 if there is no batch
      * @param fromTimeMillis if not 0, reading starts at that time, which the log may have yet to reach. Only without a batch
      * @param note the application's own text
+     * @param beforeCheckpoints as in a {@link Position}, with its view. Only with a batch
      */
-    public record Bookmark(long nextOffset, @Nullable ChainHead batch, long view, long fromTimeMillis, String note) {
+    public record Bookmark(
+            long nextOffset,
+            @Nullable ChainHead batch,
+            long view,
+            long fromTimeMillis,
+            String note,
+            @Nullable ChainHead beforeCheckpoints,
+            long viewBeforeCheckpoints) {
         private static final int OFFSET = 0;
         private static final int POSITION = 1;
         private static final int TIME = 2;
+        private static final int POSITION_AT_CHECKPOINT = 3;
 
         /** All of a reader's bookmarks are one value, so one that could not be read back would take the others with it. */
         public Bookmark {
@@ -48,13 +57,27 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
             }
         }
 
+        public Bookmark(long nextOffset, @Nullable ChainHead batch, long view, long fromTimeMillis, String note) {
+            this(nextOffset, batch, view, fromTimeMillis, note, null, 0);
+        }
+
         /** For a bare offset, or a batch from before any recovery. {@link #at} does for any position. */
         public Bookmark(long nextOffset, @Nullable ChainHead batch, String note) {
             this(nextOffset, batch, 0, 0, note);
         }
 
         public static Bookmark at(Position position, String note) {
-            return new Bookmark(position.nextOffset(), position.batch(), position.view(), 0, note);
+            Position earlier = position.beforeCheckpoints();
+            return earlier == null
+                    ? new Bookmark(position.nextOffset(), position.batch(), position.view(), 0, note)
+                    : new Bookmark(
+                            position.nextOffset(),
+                            position.batch(),
+                            position.view(),
+                            0,
+                            note,
+                            earlier.batch(),
+                            earlier.view());
         }
 
         /** @param offset where that time lies now. Kafka's consumers start there */
@@ -65,7 +88,17 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
         private static Bookmark read(ByteReader in) {
             long nextOffset = in.u64();
             int kind = in.u8();
-            MalformedException.require(kind <= TIME, "not a bookmark");
+            MalformedException.require(kind <= POSITION_AT_CHECKPOINT, "not a bookmark");
+            if (kind == POSITION_AT_CHECKPOINT) {
+                return new Bookmark(
+                        nextOffset,
+                        ChainHead.read(in),
+                        in.u64(),
+                        0,
+                        in.string(MAX_NOTE_BYTES),
+                        ChainHead.read(in),
+                        in.u64());
+            }
             return new Bookmark(
                     nextOffset,
                     kind == POSITION ? ChainHead.read(in) : null,
@@ -77,18 +110,26 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
         private void write(ByteWriter out) {
             out.i64(nextOffset);
             if (batch != null) {
-                out.u8(POSITION).put(batch).i64(view);
+                out.u8(beforeCheckpoints == null ? POSITION : POSITION_AT_CHECKPOINT)
+                        .put(batch)
+                        .i64(view);
             } else if (fromTimeMillis != 0) {
                 out.u8(TIME).i64(fromTimeMillis);
             } else {
                 out.u8(OFFSET);
             }
             out.string(note);
+            if (batch != null && beforeCheckpoints != null) {
+                out.put(beforeCheckpoints).i64(viewBeforeCheckpoints);
+            }
         }
 
         public Start startIn(TopicPartition partition) {
             if (batch != null) {
-                return new Position(partition, nextOffset, batch, view);
+                var position = new Position(partition, nextOffset, batch, view);
+                return beforeCheckpoints == null
+                        ? position
+                        : position.following(beforeCheckpoints, viewBeforeCheckpoints);
             }
             return fromTimeMillis == 0 ? Start.offset(nextOffset) : new Start.Time(fromTimeMillis, nextOffset);
         }

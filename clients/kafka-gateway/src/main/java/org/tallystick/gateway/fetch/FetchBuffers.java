@@ -138,7 +138,7 @@ final class FetchBuffers implements MessageHandler {
 
     private CompletableFuture<LogSpan> span(TopicPartition partition, PartitionBuffer buffer) {
         QuorumContact contact = Objects.requireNonNull(buffer.contact);
-        return app.client().span(partition).thenApply(span -> {
+        return app.client().spanOfOffsets(partition).thenApply(span -> {
             if (!span.possiblyStale()) {
                 contact.onQuorumHeard();
             }

@@ -53,7 +53,7 @@ public final class ListOffsetsHandler {
                     // If that offset was the end, an older record may have arrived there since.
                     .thenApply(found -> found.timestamp() < time ? new ListOffsetsPartitionResponse() : found);
         }
-        return client.span(partition).thenCompose(span -> {
+        return client.spanOfOffsets(partition).thenCompose(span -> {
             if (span.possiblyStale()
                     && (time == ListOffsetsRequest.LATEST_TIMESTAMP || time == ListOffsetsRequest.MAX_TIMESTAMP)) {
                 // Kafka's answer has no room for the mark, and this end may lie before an acknowledged record.
@@ -69,7 +69,7 @@ public final class ListOffsetsHandler {
 
     private static CompletableFuture<ListOffsetsPartitionResponse> messageAt(
             TallyClient client, TopicPartition partition, long offset) {
-        return messageAt(offset, client.receiptAt(partition, offset), () -> client.span(partition));
+        return messageAt(offset, client.receiptAt(partition, offset), () -> client.spanOfOffsets(partition));
     }
 
     static CompletableFuture<ListOffsetsPartitionResponse> messageAt(

@@ -41,7 +41,7 @@ public final class ReceiptTopics {
     /** One receipt for each fetch. It never fails. */
     static CompletableFuture<PartitionData> fetch(GatewayApp app, TopicPartition twin, long offset) {
         return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
-                .thenCompose(partition -> app.client().span(partition).thenCompose(span -> {
+                .thenCompose(partition -> app.client().spanOfOffsets(partition).thenCompose(span -> {
                     if (offset == span.end().nextOffset()) {
                         return CompletableFuture.completedFuture(
                                 FetchHandler.served(twin.partition(), span, 0, MemoryRecords.EMPTY));

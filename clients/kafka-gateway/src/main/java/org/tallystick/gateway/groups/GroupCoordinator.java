@@ -194,7 +194,7 @@ public final class GroupCoordinator {
         return app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
                 .thenCompose(partition -> commit.offset() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                         ? app.client()
-                                .span(partition)
+                                .spanOfOffsets(partition)
                                 .thenApply(span -> span.start().nextOffset())
                         : CompletableFuture.completedFuture(commit.offset()))
                 .thenApply(offset ->

@@ -147,7 +147,7 @@ final class SharedIds {
                 thread,
                 app.topic(partition.topic())
                         .thenCompose(topic -> app.allows(topic, Right.READ)
-                                ? client.span(partition)
+                                ? client.spanOfOffsets(partition)
                                         .thenApply(span -> span.start().batch().timeMillis() >= id.expiresAtMillis)
                                 : CompletableFuture.completedFuture(
                                         isLongExpired(id) && mayTrimSoon(topic.retention()))));
@@ -249,7 +249,7 @@ final class SharedIds {
             known.certifiedTimeMillis().ifPresent(timeMillis -> onCertifiedTime(partition, timeMillis));
         }
         if (askedForTime.add(partition)) {
-            var _ = Futures.attempt(() -> client.span(partition))
+            var _ = Futures.attempt(() -> client.spanOfOffsets(partition))
                     .whenCompleteAsync(
                             (span, error) -> {
                                 askedForTime.remove(partition);

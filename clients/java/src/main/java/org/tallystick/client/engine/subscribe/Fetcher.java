@@ -60,10 +60,10 @@ final class Fetcher implements RouteUser {
     final Route route;
     final CatchUpSpell catchUp = new CatchUpSpell();
     final RecoveryCheck recoveryCheck;
+    final SubscriberEngine subscriber;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
-    private final SubscriberEngine subscriber;
     private final ForkReporter forks;
     private final NavigableMap<Integer, Assignment> assignments = new TreeMap<>();
 

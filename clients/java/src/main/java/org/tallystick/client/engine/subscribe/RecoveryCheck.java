@@ -147,6 +147,7 @@ final class RecoveryCheck {
         if (assignment.cursor.dropLostCheckpoints()) {
             fetcher.remove(assignment);
             endWait(assignment);
+            assignment.isStartChecked = false;
         }
         Divergence divergence = assignment.divergence;
         if (divergence == null) {

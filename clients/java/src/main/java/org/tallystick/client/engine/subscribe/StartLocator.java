@@ -33,6 +33,9 @@ final class StartLocator {
             fetcher.onRefused(assignment, answer);
         } else if (assignment.cursor.waitAt(newest)) {
             fetcher.add(assignment);
+            if (newest.isCheckpoint()) {
+                fetcher.subscriber.findLastMessages(assignment, newest.positionIn(assignment.cursor.name), () -> {});
+            }
         } else {
             link.ask(assignment.cursor::locateQuestion, this::onLocated);
         }

@@ -57,6 +57,7 @@ public final class SubscriberEngine {
     private final Routes routes;
     private final TopicDirectory topics;
     private final ForkReporter forks;
+    private final Function<Position, CompletableFuture<Position>> withLastMessages;
     private final MessageHandler handler;
     private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
@@ -79,6 +80,7 @@ public final class SubscriberEngine {
             Routes routes,
             TopicDirectory topics,
             ForkReporter forks,
+            Function<Position, CompletableFuture<Position>> withLastMessages,
             MessageHandler handler,
             Consumer<SubscriberEngine> onClosed) {
         this.scheduler = scheduler;
@@ -86,6 +88,7 @@ public final class SubscriberEngine {
         this.routes = routes;
         this.topics = topics;
         this.forks = forks;
+        this.withLastMessages = withLastMessages;
         this.handler = handler;
         this.drain = scheduler.deferred(this::drain);
         this.onClosed = onClosed;
@@ -177,7 +180,8 @@ public final class SubscriberEngine {
         if (assignment.cursor.needsLandmark()) {
             findLandmark(assignment, fixed);
         } else {
-            activate(assignment, fixed, begin);
+            activate(assignment, begin);
+            fixed.complete(null);
         }
         return fixed;
     }
@@ -209,8 +213,14 @@ public final class SubscriberEngine {
                 stop(assignment, voided);
                 fixed.complete(null);
             } else if (answers >= (isEarliest ? 1 : quorum) || (trusted.members.isHomeOnly() && !heard.isEmpty())) {
-                assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
-                activate(assignment, fixed, RecoveryCheck::start);
+                Position origin = assignment.cursor.startAtLandmark(end, checkpoint);
+                assignment.resumeAt = origin;
+                activate(assignment, RecoveryCheck::start);
+                if (isEnd ? end.isCheckpoint() : !isEarliest && origin.batch().height() > 0) {
+                    findLastMessages(assignment, origin, () -> fixed.complete(null));
+                } else {
+                    fixed.complete(null);
+                }
             } else {
                 scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(RETRY_MICROS));
             }
@@ -222,11 +232,20 @@ public final class SubscriberEngine {
         }
     }
 
-    private void activate(
-            Assignment assignment, CompletableFuture<Void> fixed, BiConsumer<RecoveryCheck, Assignment> begin) {
+    /** For a cursor that has begun at a checkpoint. It reads on meanwhile. */
+    void findLastMessages(Assignment assignment, Position checkpoint, Runnable whenDone) {
+        withLastMessages.apply(checkpoint).thenAccept(found -> {
+            assignment.cursor.onLastMessages(found);
+            if (checkpoint.equals(assignment.resumeAt)) {
+                assignment.resumeAt = found;
+            }
+            whenDone.run();
+        });
+    }
+
+    private void activate(Assignment assignment, BiConsumer<RecoveryCheck, Assignment> begin) {
         assignment.isPaused = paused.contains(assignment.cursor.name);
         begin.accept(assignment.fetcher.recoveryCheck, assignment);
-        fixed.complete(null);
     }
 
     /** Where each partition that was sought to a position or a landmark began. */

@@ -34,7 +34,7 @@ import org.tallystick.ledger.wire.ToNode;
  * forgetClaim              located -> unlocated
  * onDelivered, onTrimmed   located or pinned -> pinned further on
  * onFetched                pinned -> pinned further on
- * dropLostCheckpoints      pinned -> pinned further back, at the same offset
+ * dropLostCheckpoints      pinned, or located at a position -> the same further back, at the same offset
  * </pre>
  */
 public final class Cursor {
@@ -42,8 +42,8 @@ public final class Cursor {
     public final int partition;
 
     private final TrustedRoster trusted;
-    private final Start start;
     private final KnownRecovery known;
+    private Start start;
     private @Nullable Position origin;
 
     /** The last batch verified. It is null until the first range has shown that it starts in the right place. */
@@ -95,10 +95,8 @@ public final class Cursor {
             if (pinned.height() > 0 ? pinned.partition() != partition : !pinned.equals(trusted.genesis(partition))) {
                 throw diverged(position);
             }
-            // The pinned batch is fetched again: that checks the pin at once, and gets the rest of a half-read batch.
-            origin = position;
-            nextOffset = position.nextOffset();
-            height = pinned.height() - 1;
+            startAt(position);
+            fallBackTo(position.beforeCheckpoints());
         } else if (start instanceof Start.Offset offset) {
             nextOffset = offset.offset();
         } else if (start instanceof Start.Time time) {
@@ -107,6 +105,31 @@ public final class Cursor {
         }
         if (!needsLandmark() && height < 0 && nextOffset == 0 && fromTimeMillis == 0) {
             pin(trusted.genesis(partition), 0);
+        }
+    }
+
+    /** The pinned batch is fetched again: that checks the pin at once, and gets the rest of a half-read batch. */
+    private void startAt(Position position) {
+        start = position;
+        origin = position;
+        nextOffset = position.nextOffset();
+        height = position.batch().height() - 1;
+    }
+
+    private void fallBackTo(@Nullable Position earlier) {
+        if (earlier != null) {
+            beforeCheckpoints = earlier.batch();
+            viewBeforeCheckpoints = earlier.view();
+        }
+    }
+
+    /** Takes the checkpoint at which it was first pinned, now with the last batch that has messages. */
+    public void onLastMessages(Position checkpoint) {
+        if (checkpoint.batch().equals(beforeCheckpoints)) {
+            fallBackTo(checkpoint.beforeCheckpoints());
+        }
+        if (origin != null && checkpoint.batch().equals(origin.batch())) {
+            origin = checkpoint;
         }
     }
 
@@ -148,7 +171,7 @@ public final class Cursor {
     }
 
     private void pin(ChainHead proven, long provenInView) {
-        if (head == null || proven.nextOffset() > head.nextOffset()) {
+        if (beforeCheckpoints == null || proven.nextOffset() > beforeCheckpoints.nextOffset()) {
             beforeCheckpoints = proven;
             viewBeforeCheckpoints = earliestViewOf(provenInView, proven.height());
         }
@@ -263,16 +286,25 @@ public final class Cursor {
      */
     public boolean dropLostCheckpoints() {
         ChainHead kept = beforeCheckpoints;
+        Position reached = head != null ? Position.after(name, head, view) : origin;
         long keptRecovery = LeaderSchedule.recoveryOf(viewBeforeCheckpoints);
-        if (head == null
-                || kept == null
-                || head.equals(kept)
-                || !isLost(LeaderSchedule.recoveryOf(view), head)
-                || isLost(keptRecovery, kept)) {
+        if (reached == null || kept == null || reached.batch().equals(kept) || isLost(keptRecovery, kept)) {
             return false;
         }
-        pin(kept, viewBeforeCheckpoints);
-        lastRecovery = keptRecovery;
+        // Below its base a recovery's bases do not show what it has replaced, but its log does.
+        long recovery = LeaderSchedule.recoveryOf(reached.view());
+        if (!isLost(recovery, reached.batch()) && divergedInRecovery <= recovery) {
+            return false;
+        }
+        divergedInRecovery = 0;
+        if (head != null) {
+            pin(kept, viewBeforeCheckpoints);
+            lastRecovery = keptRecovery;
+        } else if (kept.height() == 0) {
+            pin(trusted.genesis(partition), 0);
+        } else {
+            startAt(Position.after(name, kept, viewBeforeCheckpoints));
+        }
         return true;
     }
 
@@ -472,7 +504,10 @@ public final class Cursor {
         // After a loss, later messages may have taken the offsets below the saved one.
         long fromOffset = recovery == 0 ? Math.max(nextOffset, gapFromOffset) : nextOffset;
         boolean missesSome = !wantsNothingUpTo(trim) && trim.nextOffset() > fromOffset;
-        Position left = head != null ? positionAfter(head) : origin;
+        Position left = beforeCheckpoints != null
+                ? Position.after(
+                        name, beforeCheckpoints, earliestViewOf(viewBeforeCheckpoints, beforeCheckpoints.height()))
+                : origin;
         if (left != null
                 && left.batch().height() > 0
                 && left.batch().height() < trim.height()

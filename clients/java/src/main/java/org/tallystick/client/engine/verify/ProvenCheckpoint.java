@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -141,7 +142,7 @@ public final class ProvenCheckpoint implements Inquiry {
     }
 
     /** Completes with the proof, or fails with the reason why the members' answers hold none. */
-    public void conclude(Position position, int answers, CompletableFuture<ExtensionProof> result) {
+    public void conclude(Position position, int answers, Function<Position, CompletableFuture<Position>> withLastMessages, CompletableFuture<ExtensionProof> result) {
         long height = position.batch().height();
         String where = "offset " + position.nextOffset() + " of " + position.topicPartition();
         CertifiedCheckpoint newest = newest();
@@ -150,7 +151,8 @@ public final class ProvenCheckpoint implements Inquiry {
                 .max(Comparator.comparingLong(found -> heightOf(found.checkpoint())))
                 .orElse(null);
         if (extension != null) {
-            result.complete(extension);
+            withLastMessages.apply(extension.positionAtCheckpoint())
+                    .thenAccept(at -> result.complete(new ExtensionProof(position, extension.checkpoint(), extension.path(), at)));
         } else if (contradictions > trusted.members.maxFaulty() || isLost(position)) {
             result.completeExceptionally(
                     answers >= trusted.members.quorum()

@@ -41,6 +41,11 @@ public final class ProvenHead implements Inquiry {
         return Position.after(name, head(), newest == null ? 0 : newest.view());
     }
 
+    public boolean isCheckpoint() {
+        CertifiedHeader newest = newest();
+        return newest != null && newest.header().recordCount() == 0;
+    }
+
     /** The number of the last recovery before the head was certified. */
     long recovery() {
         CertifiedHeader newest = newest();
