@@ -33,6 +33,21 @@ Old positions have no index by name, so a client scans its member's registers on
 A field that names who moved a position would be the thief's own word. So whoever takes a table over adds the writer's key, from the proof, to every position in it, and only a save by the present key clears that.
 Stopping the reader was not taken: every routine change of keys ends with a revocation, and would then halt its consumers. A listener can still choose to.
 
+## What a Kafka consumer is told
+
+At first the gateway only logged the warning, so a consumer with Kafka's default, `auto.offset.reset=latest`, skipped records and its app saw nothing. Kafka's answer has room for an offset or an error.
+
+| Option | Why not |
+|---|---|
+| An error in every doubt | A group that has lost its offsets looks like a new one. So every new group would stop after a routine change of keys. |
+| The start in every doubt | After a routine change of keys, a group with a good offset would read 30 days again. |
+| No offset, or one out of range | Both end in `auto.offset.reset`, which skips. |
+| No offset, and refuse the question about the end that follows | That question names no group, so it would be a guess. |
+| An error once | If that answer is lost, the retry skips in silence. |
+| **An error for a doubted offset, and the start for a missing one** | Chosen. Tools that ask for all of a group's offsets still see them. |
+
+The price is that a new group starts at the start for 30 days after a loss. Without that limit, one change of keys would end `latest` for good. A group that stays away for those 30 days as well gets what Kafka gives for an expired offset.
+
 ## What a commit writes
 
 | Option | Why not |

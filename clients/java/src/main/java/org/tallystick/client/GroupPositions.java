@@ -15,6 +15,7 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Retention;
 
 /**
  * Where one group stands. Its Kafka consumers commit to a table that only the gateway writes, and its native reader saves to one of its
@@ -95,7 +96,7 @@ public final class GroupPositions {
     private List<Long> formerKeysOf(TopicPartition partition) {
         Bookmark bookmark = bookmarks.byPartition().get(partition);
         if (bookmark == null) {
-            return Stream.concat(committed.formerWriters().stream(), saved.formerWriters().stream())
+            return Stream.concat(committed.formerWriters().keys().stream(), saved.formerWriters().keys().stream())
                     .toList();
         }
         List<Long> keys = null;
@@ -112,6 +113,19 @@ public final class GroupPositions {
         return partitions.stream()
                 .filter(partition -> !bookmarks.byPartition().containsKey(partition))
                 .toList();
+    }
+
+    /**
+     * Whether positions may lately have been lost for this reason. A group that has lost all of its own looks like a new one, so this
+     * holds only for as long as positions last. After that, new groups can start at the end again.
+     */
+    public boolean hasRecentLoss(Reason reason, long nowMillis) {
+        return Stream.of(committed, saved)
+                .mapToLong(table -> switch (reason) {
+                    case EXPIRED -> table.lostAtMillis();
+                    case REVOKED_KEY -> table.formerWriters().untilMillis();
+                })
+                .anyMatch(foundMillis -> foundMillis > nowMillis - Retention.DEFAULT.millis());
     }
 
     /** What is to be told to whoever goes on in these partitions. It asks the members only if other keys have had a hand in them. */

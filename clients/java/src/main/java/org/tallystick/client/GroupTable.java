@@ -110,16 +110,29 @@ public final class GroupTable {
         }
     }
 
+    /**
+     * The other keys that have written the table. Each could have cleared any position that it lacks.
+     *
+     * @param untilMillis when a write by one of them was last found to be the latest
+     */
+    record FormerWriters(List<Long> keys, long untilMillis) {
+        static final FormerWriters NONE = new FormerWriters(List.of(), 0);
+
+        private FormerWriters followedBy(List<Long> laterKeys, long timeMillis) {
+            return new FormerWriters(latestOf(keys, laterKeys), timeMillis);
+        }
+    }
+
     private final Map<String, Row> rows;
     private final long lostAtMillis;
-    private final List<Long> formerWriters;
+    private final FormerWriters formerWriters;
 
     GroupTable(Map<String, Row> rows) {
-        this(rows, 0, List.of());
+        this(rows, 0, FormerWriters.NONE);
     }
 
     /** @param lostAtMillis when positions were last found to have expired, or 0 */
-    private GroupTable(Map<String, Row> rows, long lostAtMillis, List<Long> formerWriters) {
+    private GroupTable(Map<String, Row> rows, long lostAtMillis, FormerWriters formerWriters) {
         this.rows = rows;
         this.lostAtMillis = lostAtMillis;
         this.formerWriters = formerWriters;
@@ -153,8 +166,7 @@ public final class GroupTable {
         return lostAtMillis;
     }
 
-    /** The other keys that have written the table. Each could have cleared any position that it lacks. */
-    List<Long> formerWriters() {
+    FormerWriters formerWriters() {
         return formerWriters;
     }
 
@@ -203,7 +215,7 @@ public final class GroupTable {
     }
 
     /** Whoever wrote a table could put anything in it, so these keys count for every position, whatever the table says of that. */
-    GroupTable writtenUnder(List<Long> keys) {
+    GroupTable writtenUnder(List<Long> keys, long nowMillis) {
         if (keys.isEmpty()) {
             return this;
         }
@@ -215,7 +227,7 @@ public final class GroupTable {
             }
             return new Row(row.usedAtMillis, row.bookmarks, formerKeys, row.bytes);
         });
-        return new GroupTable(next, lostAtMillis, latestOf(formerWriters, keys));
+        return new GroupTable(next, Math.min(lostAtMillis, nowMillis), formerWriters.followedBy(keys, nowMillis));
     }
 
     private static List<Long> latestOf(List<Long> earlierKeys, List<Long> laterKeys) {
@@ -230,9 +242,12 @@ public final class GroupTable {
         var changed = new TreeSet<>(rows.keySet());
         changed.addAll(earlier.rows.keySet());
         changed.removeIf(group -> Objects.equals(rows.get(group), earlier.rows.get(group)));
-        List<Long> newWriters = formerWriters.equals(earlier.formerWriters) ? List.of() : formerWriters;
+        List<Long> newWriters = formerWriters.equals(earlier.formerWriters) ? List.of() : formerWriters.keys;
         var out = new ByteWriter().i64(lostAtMillis).u8(newWriters.size());
         newWriters.forEach(out::i64);
+        if (!newWriters.isEmpty()) {
+            out.i64(formerWriters.untilMillis);
+        }
         out.u32(changed.size());
         for (String group : changed) {
             out.string(group).bool(hasRowOf(group));
@@ -246,7 +261,8 @@ public final class GroupTable {
     GroupTable withChanges(byte[] changes) {
         return ByteReader.decode(changes, in -> {
             long lostAt = in.u64();
-            List<Long> writers = latestOf(formerWriters, in.repeat(in.u8(), ByteReader::i64));
+            List<Long> keys = in.repeat(in.u8(), ByteReader::i64);
+            FormerWriters writers = keys.isEmpty() ? formerWriters : formerWriters.followedBy(keys, in.u64());
             var next = new TreeMap<>(rows);
             for (int count = in.u32(); count > 0; count--) {
                 String group = in.string(Limits.KIB);

@@ -132,7 +132,10 @@ public final class PositionStore implements AutoCloseable {
         List<Long> keys = FormerKeys.of(version.writer(), client);
         return CompletableFuture.completedFuture(value)
                 .thenCompose(bytes -> TableLayers.read(bytes, version, this::earlierWrite, System.currentTimeMillis()))
-                .thenApply(found -> new Found(found.table().writtenUnder(keys), found.process(), found.baseMillis()))
+                .thenApply(found -> new Found(
+                        found.table().writtenUnder(keys, System.currentTimeMillis()),
+                        found.process(),
+                        found.baseMillis()))
                 .exceptionallyCompose(error -> causeOf(error) instanceof MalformedException
                                 || causeOf(error) instanceof IllegalArgumentException
                         ? FormerKeys.revokedAmong(Set.copyOf(keys), client).thenApply(revoked -> {

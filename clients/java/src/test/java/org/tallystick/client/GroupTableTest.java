@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Limits;
 
@@ -78,9 +79,9 @@ class GroupTableTest {
         var other = new TopicPartition("orders", 1);
         commit("billing", ORDERS, 1, 100);
         commit("billing", other, 1, 100);
-        table = table.writtenUnder(List.of(7L));
+        table = table.writtenUnder(List.of(7L), day(100));
         commit("billing", other, 1, 100);
-        table = table.writtenUnder(List.of(8L));
+        table = table.writtenUnder(List.of(8L), day(100));
 
         GroupTable.Row stored = GroupTable.EMPTY
                 .withChanges(table.changesSince(GroupTable.EMPTY))
@@ -88,5 +89,16 @@ class GroupTableTest {
 
         assertThat(stored.formerKeysOf(ORDERS)).containsExactly(7L, 8L);
         assertThat(stored.formerKeysOf(other)).containsExactly(8L);
+    }
+
+    @Test
+    void aPossibleLossCountsForThirtyDaysWhateverTimeAnotherKeyHasWritten() {
+        GroupTable taken = GroupTable.EMPTY.withLossAt(day(9_000)).writtenUnder(List.of(7L), day(100));
+        GroupTable stored = GroupTable.EMPTY.withChanges(taken.changesSince(GroupTable.EMPTY));
+        var positions = new GroupPositions("billing", stored, GroupTable.EMPTY);
+
+        assertThat(Reason.values())
+                .allMatch(reason -> positions.hasRecentLoss(reason, day(129)))
+                .noneMatch(reason -> positions.hasRecentLoss(reason, day(131)));
     }
 }

@@ -15,8 +15,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -179,8 +177,7 @@ public final class GroupCoordinator {
                                 .thenAccept(bookmark -> offsets.bookmarks.put(asked.getKey(), bookmark))
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
-                                    if (!(cause instanceof UnknownTopicOrPartitionException
-                                            || cause instanceof TopicAuthorizationException)) {
+                                    if (!OffsetMessages.isUnreadable(cause)) {
                                         throw cause;
                                     }
                                     offsets.objections.put(asked.getKey(), Errors.forException(cause));

@@ -7,8 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.roster.Names;
 
 /** Translates between Kafka's committed offsets and bookmarks. */
@@ -63,6 +67,12 @@ final class OffsetMessages {
                                 .getOrDefault(new TopicPartition(topic.name(), part.partitionIndex()), Errors.NONE)
                                 .code())));
         return answer;
+    }
+
+    /** Whether it says that a partition does not exist, or that the app may not read it. */
+    static boolean isUnreadable(Throwable error) {
+        ApiException cause = KafkaErrors.asKafkas(error);
+        return cause instanceof UnknownTopicOrPartitionException || cause instanceof TopicAuthorizationException;
     }
 
     /** None if it asks for all that the group has, as only tools do. */

@@ -17,8 +17,6 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
@@ -33,8 +31,6 @@ import org.tallystick.gateway.wire.KafkaErrors;
 
 /** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */
 final class OffsetStore {
-    private static final Logger LOG = LoggerFactory.getLogger(OffsetStore.class);
-
     /** Below the time for which Kafka's consumers wait. */
     private static final long TIMEOUT_SECONDS = 5;
 
@@ -72,25 +68,13 @@ final class OffsetStore {
                         (committed, saved) -> new GroupPositions(group, committed, saved.table()));
     }
 
-    /** Like {@link #read}, for a consumer that goes on in these partitions. Kafka's answer has no room for a warning, so that is logged. */
+    /** Like {@link #read}, for a consumer that goes on in these partitions. It is given no offset by which it could skip records unawares. */
     CompletableFuture<Bookmarks> resume(String group, List<TopicPartition> partitions) {
         return read(group)
-                .thenApplyAsync(
+                .thenComposeAsync(
                         positions -> {
                             noteUseOf(group);
-                            positions.warningsAbout(partitions, app.client()).whenComplete((warnings, error) -> {
-                                if (error == null) {
-                                    warnings.forEach(
-                                            warning -> LOG.warn("The group {} of {}: {}", group, app.name(), warning));
-                                } else {
-                                    LOG.warn(
-                                            "The group {} of {} goes on from another key's offsets, and it is not known whether that key is revoked: {}",
-                                            group,
-                                            app.name(),
-                                            KafkaErrors.causeOf(error).getMessage());
-                                }
-                            });
-                            return positions.bookmarks();
+                            return forConsumers(new DoubtedOffsets(app, group, positions).resolve(partitions));
                         },
                         thread);
     }

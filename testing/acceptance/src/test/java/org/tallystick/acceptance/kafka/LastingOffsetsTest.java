@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,11 +13,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -108,6 +111,53 @@ class LastingOffsetsTest {
         }
     }
 
+    private static void revoke(Path profile) throws IOException {
+        AppId app = ClientProfile.read(profile).credential().app();
+        var revocation = new Revoke(
+                rig.exchange.roster().memberName(0), app.name(), app.keys().signing());
+        rig.client
+                .governance()
+                .propose(rig.exchange.authority(0), "leaked", revocation)
+                .join();
+    }
+
+    @Test
+    void aGroupSkipsNothingBecauseARevokedKeyHasMovedOrClearedItsOffset() throws Exception {
+        Path stolen = newKeys(0, "robbed");
+        Path fresh = newKeys(0, "robbed");
+        var moved = new TopicPartition(rig.topic(1), 0);
+        String cleared = rig.topic(1);
+        try (var _ = gateway(stolen);
+                var thief = rig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing")) {
+            produce(moved.topic(), "passed over");
+            produce(cleared, "unread");
+            thief.commitSync(Map.of(moved, new OffsetAndMetadata(1)));
+        }
+        revoke(stolen);
+
+        try (var gateway = gateway(fresh);
+                var admin = Admin.create(Map.of("bootstrap.servers", "127.0.0.1:" + port))) {
+            try (var consumer = consumerOf(moved.topic())) {
+                assertThatThrownBy(() -> consumer.committed(Set.of(moved)))
+                        .isInstanceOf(GroupAuthorizationException.class);
+                assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).isInstanceOf(GroupAuthorizationException.class);
+            }
+            gateway.awaitOutput("--reset-offsets");
+            assertGoesOnWith(cleared, "unread");
+
+            assertThat(admin.listConsumerGroupOffsets("billing")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .as("the operator can still see the offset")
+                    .containsEntry(moved, new OffsetAndMetadata(1));
+            admin.alterConsumerGroupOffsets("billing", Map.of(moved, new OffsetAndMetadata(1)))
+                    .all()
+                    .get();
+            produce(moved.topic(), "after the operator's word");
+            assertGoesOnWith(moved.topic(), "after the operator's word");
+        }
+    }
+
     @Test
     void aGroupGoesOnUnderNewKeysAndTheRevokedKeyIsReported() throws Exception {
         Path leaked = newKeys(0, "billing");
@@ -122,13 +172,7 @@ class LastingOffsetsTest {
                 second.finish().failedSaying("Another gateway already serves");
             }
         }
-        AppId app = ClientProfile.read(leaked).credential().app();
-        var revocation = new Revoke(
-                rig.exchange.roster().memberName(0), app.name(), app.keys().signing());
-        rig.client
-                .governance()
-                .propose(rig.exchange.authority(0), "leaked", revocation)
-                .join();
+        revoke(leaked);
 
         try (var gateway = gateway(fresh)) {
             produce(topic, "after it");
@@ -160,14 +204,14 @@ class LastingOffsetsTest {
                 assertGoesOnWith("quiet", "first in a long time");
             }
 
+            publish(client, "quiet", "while it was away");
             long marker = publish(client, registers, "marker");
             GatewayRig.until("all had expired", () -> {
                 LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
                 return client.span(inRegisters).join().start().nextOffset() > marker;
             });
-            try (var gateway = gateway(profile);
-                    var consumer = consumerOf("quiet")) {
-                consumer.committed(Set.of(new TopicPartition("quiet", 0)));
+            try (var gateway = gateway(profile)) {
+                assertGoesOnWith("quiet", "first in a long time", "while it was away");
                 gateway.awaitOutput("Any that the group had there has expired");
             }
         }

@@ -1,0 +1,89 @@
+package org.tallystick.gateway.groups;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.GroupPositions;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.PositionWarning;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.ledger.governance.Right;
+
+/**
+ * Turns a {@link PositionWarning}, for which Kafka's protocol has no room, into an answer that skips nothing.
+ *
+ * <p>An offset that a revoked key may have moved is refused until somebody commits another, or the same again. Where an offset may have
+ * been lost, the consumer is given the partition's start. It is not refused there, because a new group looks just the same.
+ */
+final class DoubtedOffsets {
+    private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
+    private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
+
+    private final GatewayApp app;
+    private final String group;
+    private final GroupPositions positions;
+    private final Bookmarks saved;
+    private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
+
+    DoubtedOffsets(GatewayApp app, String group, GroupPositions positions) {
+        this.app = app;
+        this.group = group;
+        this.positions = positions;
+        this.saved = positions.bookmarks();
+    }
+
+    /** Where a consumer goes on in these partitions. */
+    CompletableFuture<Bookmarks> resolve(List<TopicPartition> partitions) {
+        return positions
+                .warningsAbout(partitions, app.client())
+                .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
+                .thenApply(_ -> saved.with(starts));
+    }
+
+    private CompletableFuture<List<Void>> heed(PositionWarning warning) {
+        LOG.warn("The group {} of {}: {}", group, app.name(), warning);
+        boolean isRecent = positions.hasRecentLoss(warning.reason(), System.currentTimeMillis());
+        return Futures.forEach(warning.partitions(), partition -> {
+            Bookmark doubted = saved.byPartition().get(partition);
+            if (doubted == null && !isRecent) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return startOf(partition)
+                    .thenAccept(start -> {
+                        if (doubted == null) {
+                            starts.put(partition, new Bookmark(start, null, NOTE));
+                        } else if (doubted.nextOffset() != start) {
+                            throw refusalOf(partition, doubted);
+                        }
+                    })
+                    .exceptionallyCompose(error -> OffsetMessages.isUnreadable(error)
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.failedFuture(error));
+        });
+    }
+
+    private CompletableFuture<Long> startOf(TopicPartition asked) {
+        return Futures.attempt(
+                        () -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ))
+                .thenCompose(app.client()::span)
+                .thenApply(span -> span.start().nextOffset());
+    }
+
+    /** Kafka's clients pass this error on to the app. None of them retries it, or takes it for the lack of an offset. */
+    private GroupAuthorizationException refusalOf(TopicPartition partition, Bookmark doubted) {
+        String reason = ("The group %s of %s is refused its offset %d in %s, which a revoked key may have moved."
+                        + " Stop its consumers and commit the right one:"
+                        + " `kafka-consumer-groups --reset-offsets --to-current --execute` confirms it as it is.")
+                .formatted(group, app.name(), doubted.nextOffset(), partition);
+        LOG.warn(reason);
+        return new GroupAuthorizationException(reason);
+    }
+}
