@@ -1,7 +1,9 @@
 package org.tallystick.bench.folder;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.machine.CoreWaits.ThreadUse;
 import org.tallystick.bench.workload.FaultSpec;
 
 /**
@@ -41,7 +43,8 @@ public record HostResult(
             long signatureChecks,
             long signings,
             long bytesWritten,
-            long bytesAllocated) {}
+            long bytesAllocated,
+            Map<String, ThreadUse> threads) {}
 
     /**
      * A fault that was applied.

@@ -46,14 +46,14 @@ final class MemberMeter {
 
     private HostResult.Second sample() {
         double cpu = 0;
-        double waited = 0;
+        CoreWaits.Reading threads = CoreWaits.Reading.NONE;
         double rss = 0;
         long written = 0;
         OptionalLong running = nodes.pid(member);
         Optional<ProcessUsage> usage = running.isPresent() ? ProcessUsage.of(running.getAsLong()) : Optional.empty();
         if (usage.isPresent()) {
             cpu = usage.get().cpuSeconds() - (running.getAsLong() == pid ? cpuSeconds : 0);
-            waited = waits.read(Path.of("/proc/" + running.getAsLong())).waited();
+            threads = waits.read(Path.of("/proc/" + running.getAsLong()));
             written = usage.get().bytesWritten() - (running.getAsLong() == pid ? bytesWritten : 0);
             bytesWritten = usage.get().bytesWritten();
             rss = usage.get().rssMb();
@@ -66,7 +66,7 @@ final class MemberMeter {
         BenchNodes.Counters rise = counters.combine(before, Math::subtractExact);
         return new HostResult.Second(
                 cpu,
-                waited,
+                threads.waited(),
                 rss,
                 diskMb,
                 rise.bytesSent(),
@@ -74,7 +74,8 @@ final class MemberMeter {
                 rise.signatureChecks(),
                 rise.signings(),
                 written,
-                rise.bytesAllocated());
+                rise.bytesAllocated(),
+                threads.byKind());
     }
 
     HostResult.MemberSeries series() {

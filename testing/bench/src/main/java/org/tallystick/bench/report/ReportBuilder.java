@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RowFile;
 import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.machine.CoreWaits.ThreadUse;
 import org.tallystick.bench.schedule.PlannedMessage;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.RunLayout;
@@ -266,7 +268,32 @@ public final class ReportBuilder {
                         allAfterWarmup(members, HostResult.Second::bytesWritten) / Workload.MEMBERS / messages,
                         allAfterWarmup(members, HostResult.Second::bytesSent) / Workload.MEMBERS / messages,
                         allAfterWarmup(members, HostResult.Second::bytesAllocated) / Workload.MEMBERS / messages,
-                        ofAllLoads(LoadResult.Second::bytesAllocated) / messages));
+                        ofAllLoads(LoadResult.Second::bytesAllocated) / messages),
+                threadCosts(members, messages));
+    }
+
+    private Map<String, RunReport.ThreadCost> threadCosts(List<HostResult.MemberSeries> members, long messages) {
+        var unused = new ThreadUse(0, 0);
+        double nodeSeconds = allAfterWarmup(members, _ -> 1);
+        var costs = new TreeMap<String, RunReport.ThreadCost>();
+        members.stream()
+                .flatMap(member -> member.seconds().stream())
+                .flatMap(second -> second.threads().keySet().stream())
+                .distinct()
+                .forEach(kind -> {
+                    double cpu = allAfterWarmup(
+                            members,
+                            second ->
+                                    second.threads().getOrDefault(kind, unused).cpuSeconds());
+                    double runs = allAfterWarmup(
+                            members,
+                            second ->
+                                    second.threads().getOrDefault(kind, unused).runs());
+                    costs.put(
+                            kind,
+                            new RunReport.ThreadCost(1e6 * cpu / Workload.MEMBERS / messages, runs / nodeSeconds));
+                });
+        return costs;
     }
 
     private double ofAllLoads(ToDoubleFunction<LoadResult.Second> amount) {

@@ -100,7 +100,11 @@ public record RunReport(
             long signings,
             double signingsPerMessage,
             double generatorCpuMicrosPerMessage,
-            Bytes bytesPerMessage) {}
+            Bytes bytesPerMessage,
+            Map<String, ThreadCost> threads) {}
+
+    /** What one kind of thread took in the average node: its CPU for each message, and how often in a second it was given a core. */
+    public record ThreadCost(double microsPerMessage, double runsPerSecond) {}
 
     /** What one member wrote to its disk, sent and allocated, and what all clients allocated. */
     public record Bytes(double written, double sent, double allocated, double clientsAllocated) {}

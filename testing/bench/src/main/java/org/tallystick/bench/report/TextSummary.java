@@ -5,13 +5,18 @@ import static org.tallystick.bench.report.Formats.millis;
 import static org.tallystick.bench.report.Formats.number;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.tallystick.node.stages.Stage;
 
 /** The few lines that end a run in the terminal. */
 public final class TextSummary {
+    private static final int THREADS_LISTED = 10;
+
     private TextSummary() {}
 
     public static String of(RunReport report) {
@@ -54,6 +59,14 @@ public final class TextSummary {
         return String.join("\n", lines);
     }
 
+    private static String busiestThreads(RunReport.Costs costs, Function<RunReport.ThreadCost, String> figure) {
+        return costs.threads().entrySet().stream()
+                .sorted(Comparator.comparingDouble(kind -> -kind.getValue().microsPerMessage()))
+                .limit(THREADS_LISTED)
+                .map(kind -> kind.getKey() + " " + figure.apply(kind.getValue()))
+                .collect(Collectors.joining(", "));
+    }
+
     /** The figures that are worked out from others, in words, by their labels. */
     static Map<String, String> findings(RunReport report) {
         var findings = new LinkedHashMap<String, String>();
@@ -65,6 +78,23 @@ public final class TextSummary {
                                 number(costs.messagesPerBrokerCpuSecond()),
                                 number(costs.clientCpuMicrosPerMessage()),
                                 number(costs.generatorCpuMicrosPerMessage())));
+        if (costs.messages() > 0 && !costs.threads().isEmpty()) {
+            findings.put(
+                    "threads",
+                    busiestThreads(costs, kind -> "%.1f".formatted(kind.microsPerMessage()))
+                            + " (us per message in a node)");
+            findings.put(
+                    "wake-ups", busiestThreads(costs, kind -> "%.0f".formatted(kind.runsPerSecond())) + " (a second)");
+        }
+        if (!report.stages().usual().isEmpty()) {
+            findings.put(
+                    "stages",
+                    report.stages().usual().entrySet().stream()
+                            .filter(stage -> Stage.OF_A_SLICE.contains(stage.getKey()) || stage.getKey() == Stage.SYNC)
+                            .map(stage -> "%s %.1f"
+                                    .formatted(stage.getKey(), stage.getValue().p50Ms()))
+                            .collect(Collectors.joining(", ", "", " (median ms)")));
+        }
         RunReport.Bytes bytes = costs.bytesPerMessage();
         findings.put(
                 "bytes",

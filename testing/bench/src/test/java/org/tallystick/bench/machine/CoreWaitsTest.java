@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -25,7 +26,16 @@ class CoreWaitsTest {
         Files.delete(process.resolve("task/2/schedstat"));
         thread(3, "C2 CompilerThre", 500, 500);
 
-        assertThat(waits.read(process)).isEqualTo(new CoreWaits.Reading(0.75, 0.25, 0.75));
+        assertThat(waits.read(process))
+                .isEqualTo(new CoreWaits.Reading(
+                        0.75,
+                        0.25,
+                        0.75,
+                        Map.of(
+                                "client",
+                                new CoreWaits.ThreadUse(0.5, 0),
+                                "C2 CompilerThre",
+                                new CoreWaits.ThreadUse(0.5, 7))));
     }
 
     @Test

@@ -28,6 +28,7 @@ import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RowFile;
 import org.tallystick.bench.folder.RunFolder;
+import org.tallystick.bench.machine.CoreWaits.ThreadUse;
 import org.tallystick.bench.schedule.PlannedMessage;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.RunLayout;
@@ -142,7 +143,17 @@ class ReportBuilderTest {
                                         Collections.nCopies(
                                                 105,
                                                 new HostResult.Second(
-                                                        m, 2 * m, 1, m, 0, m, 10 * m, m, 200_000, 600_000))))
+                                                        m,
+                                                        2 * m,
+                                                        1,
+                                                        m,
+                                                        0,
+                                                        m,
+                                                        10 * m,
+                                                        m,
+                                                        200_000,
+                                                        600_000,
+                                                        Map.of("replica", new ThreadUse(m, 100))))))
                                 .toList(),
                         List.of(new HostResult.FaultRecord(
                                 0,
@@ -211,6 +222,8 @@ class ReportBuilderTest {
         assertThat(costs.clientCpuMicrosPerMessage()).isEqualTo(2e6 * 95 / costs.messages());
         assertThat(costs.signatureChecks()).isEqualTo(210 * 95);
         assertThat(costs.signingsPerMessage()).isEqualTo(21.0 * 95 / costs.messages());
+        assertThat(costs.threads())
+                .containsOnly(Map.entry("replica", new RunReport.ThreadCost(3e6 * 95 / costs.messages(), 100)));
     }
 
     @Test
