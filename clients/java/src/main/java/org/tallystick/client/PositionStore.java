@@ -133,7 +133,7 @@ public final class PositionStore implements AutoCloseable {
         return CompletableFuture.completedFuture(value)
                 .thenCompose(bytes -> TableLayers.read(bytes, version, this::earlierWrite, System.currentTimeMillis()))
                 .thenApply(found -> new Found(
-                        found.table().writtenUnder(keys, System.currentTimeMillis()),
+                        found.table().writtenUnder(keys, version.timeMillis(), System.currentTimeMillis()),
                         found.process(),
                         found.baseMillis()))
                 .exceptionallyCompose(error -> causeOf(error) instanceof MalformedException

@@ -79,9 +79,9 @@ class GroupTableTest {
         var other = new TopicPartition("orders", 1);
         commit("billing", ORDERS, 1, 100);
         commit("billing", other, 1, 100);
-        table = table.writtenUnder(List.of(7L), day(100));
+        table = table.writtenUnder(List.of(7L), day(100), day(100));
         commit("billing", other, 1, 100);
-        table = table.writtenUnder(List.of(8L), day(100));
+        table = table.writtenUnder(List.of(8L), day(100), day(100));
 
         GroupTable.Row stored = GroupTable.EMPTY
                 .withChanges(table.changesSince(GroupTable.EMPTY))
@@ -93,7 +93,7 @@ class GroupTableTest {
 
     @Test
     void aPossibleLossCountsForThirtyDaysWhateverTimeAnotherKeyHasWritten() {
-        GroupTable taken = GroupTable.EMPTY.withLossAt(day(9_000)).writtenUnder(List.of(7L), day(100));
+        GroupTable taken = GroupTable.EMPTY.withLossAt(day(9_000)).writtenUnder(List.of(7L), day(100), day(100));
         GroupTable stored = GroupTable.EMPTY.withChanges(taken.changesSince(GroupTable.EMPTY));
         var positions = new GroupPositions("billing", stored, GroupTable.EMPTY);
 
