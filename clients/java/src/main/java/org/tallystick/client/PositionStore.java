@@ -133,7 +133,9 @@ public final class PositionStore implements AutoCloseable {
         return CompletableFuture.completedFuture(value)
                 .thenCompose(bytes -> TableLayers.read(bytes, version, this::earlierWrite, System.currentTimeMillis()))
                 .thenApply(found -> new Found(
-                        found.table().writtenUnder(keys, version.timeMillis()), found.process(), found.baseMillis()))
+                        found.table().writtenUnder(keys, version.timeMillis(), System.currentTimeMillis()),
+                        found.process(),
+                        found.baseMillis()))
                 .exceptionallyCompose(error -> causeOf(error) instanceof MalformedException
                                 || causeOf(error) instanceof IllegalArgumentException
                         ? FormerKeys.revokedAmong(Set.copyOf(keys), client).thenApply(revoked -> {
