@@ -25,4 +25,15 @@ Two tests in `MassExpiryTest` let a month pass in one leap, and now pass it in s
 A busy topic with a retention of 10 s had trimmed 0 to 20 of 180 messages after three minutes (`ClocksSecondsApartTest`). So a stride is at least 2 minutes. To keep every record that much longer would multiply a retention of seconds,
 so one of under 16 minutes is guarded only against larger leaps. That version also made a deleted topic's records wait, 9 s in place of 6, and they are now exempt.
 
+**Each mark's longest step.** That least stride left a loss: a leap of 40 s still dropped a message with a retention of 20 s at once. The fault was that the spare time was a constant, which had to cover the worst gap that might count.
+Each mark now remembers the longest step between two batches that it has seen, and a step counts for no more than that or a 16th of the retention. So the spare time is what the steps really were: 2.5 s in a busy partition with a retention of 40 s, and 6 to 15 s while its clocks are 25 s apart.
+An idle partition with a brief retention makes a checkpoint every eighth of it, and keeps its records an eighth longer. A summary grows by 8 bytes a mark.
+
+| Other option | Why not |
+|---|---|
+| No constant spare time at all, so that a mark's first gap counts for nothing | Built first. Each mark was put off to the very time of the next, and was thinned out with it, so a busy partition never trimmed. |
+| The longest gap between checkpoints, in place of the longest step | With one clock 25 s ahead the gaps were 26 s and the steps 6, and `ClocksSecondsApartTest` had trimmed 18 messages where it demands 30. |
+| A spare time of 2 minutes for every retention | It makes 40 s four times as long, on every disk and at all times. |
+| Allow for a lying leader at every retention | Voters must take a time that is 30 s off either way (P8), so a liar can spread 60 s of a leap over other steps. That minute is added from a retention of 8 minutes on. Below that it takes a quorum's leap and a lying leader at the same moment, which the threat model says. |
+
 **Test.** `WrongClocksTrimNothingEarlyTest`.

@@ -41,6 +41,12 @@ class WrongClocksTrimNothingEarlyTest {
     /** After a restart no monotonic clock can tell a leap from an outage. */
     @ParameterizedTest
     @CsvSource({
+        "20, 15, false",
+        "20, 40, false",
+        "20, 40, true",
+        "120, 60, false",
+        "120, 110, true",
+        "600, 100, false",
         "20, 150, false",
         "20, 150, true",
         "120, 10, false",
@@ -62,6 +68,23 @@ class WrongClocksTrimNothingEarlyTest {
         setClocks(ALL, 1000 * leapSeconds);
 
         assertIsKeptFor(retentionSeconds, acknowledgedAt);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 25, 100})
+    void clocksThatLeapInABusyPartition(int leapSeconds) {
+        createTopic(40_000);
+        publish();
+        long acknowledgedAt = exchange.now;
+
+        for (int second = 0; second < 80 && !isTrimmed(); second++) {
+            setClocks(ALL, second < 20 ? 0 : 1000L * leapSeconds);
+            publish();
+            exchange.happensWithin(SECOND, this::isTrimmed);
+        }
+
+        assertThat(isTrimmed()).isTrue();
+        assertThat(exchange.now - acknowledgedAt).isGreaterThanOrEqualTo(40 * SECOND);
     }
 
     @Test

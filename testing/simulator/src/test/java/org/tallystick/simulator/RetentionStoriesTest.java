@@ -113,9 +113,9 @@ class RetentionStoriesTest extends SevenMemberStory {
                 .containsExactly(1L, 1L);
     }
 
-    /** Retention is promised by honest members' wall clocks. On one machine, a step of its clock moves all seven. */
+    /** On one machine, a step of its clock moves all seven. */
     @Test
-    void whenAllClocksJumpAheadAReceiptExpiresThatMuchSooner() {
+    void whenAllClocksJumpAheadAReceiptExpiresNoSooner() {
         Topic trades = topicOf("trades", 1, FORTY_SECONDS);
         long sentMicros = nowMicros();
         Publication trade = desk.publish(trades, 0, "trade", 10);
@@ -124,7 +124,7 @@ class RetentionStoriesTest extends SevenMemberStory {
 
         resendUntilExpired(trade);
 
-        assertThat(nowMicros() - sentMicros).isBetween(25 * SECOND, 39 * SECOND);
+        assertThat(nowMicros() - sentMicros).isBetween(40 * SECOND, 54 * SECOND);
     }
 
     private void resendUntilExpired(Publication publication) {

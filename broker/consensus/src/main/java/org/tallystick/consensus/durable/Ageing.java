@@ -3,19 +3,59 @@ package org.tallystick.consensus.durable;
 import org.tallystick.ledger.log.Retention;
 
 /**
- * How much of the time between two checkpoints counts towards the retention of the records before them. A quorum's clocks can leap
- * ahead, or be put right after running behind, and across a restart no node can tell that from an outage. So records age only in strides,
- * each of which a checkpoint must witness, and they are kept for one stride more. No single leap then drops a record early (P1).
+ * How much of the gap between two checkpoints counts towards the retention of the records before them. A quorum's clocks can leap
+ * ahead, or be put right after running behind, and across a restart no node can tell that from an outage. So no leap
+ * may age a mark by more than the mark is kept longer, and no single leap then drops a record early (P1).
+ *
+ * <p>A leap lies within one <i>step</i>, from a batch to the next. Every mark is kept longer by a <i>stride</i>. A step that exceeds
+ * both that and all earlier steps puts the mark off by the excess, and later steps may then count for as much. So batches that are
+ * always late cost the longest step once, and do not slow the ageing.
  */
 final class Ageing {
-    private static final int STRIDES_PER_RETENTION = 64;
-    private static final long LEAST_INTERVAL_MILLIS = 60_000;
+    private static final int GAPS_PER_RETENTION = 64;
+    private static final int GAPS_PER_BRIEF_RETENTION = 8;
+    private static final long MINUTE_MILLIS = 60_000;
     /** Honest clocks that differ can hold a checkpoint up for so long, and that must not slow the ageing (P9). */
     private static final long USUAL_DELAY_MILLIS = 2 * Retention.MAX_CLOCK_SLACK_MILLIS;
     /** Longer than f lying leaders in a row can hold one up, so they cannot stop it. */
     private static final long LONGEST_DELAY_MILLIS = 600_000;
 
-    private Ageing() {}
+    /** The gap before a checkpoint that is taken at its word. */
+    static final Ageing NONE = new Ageing(0, 0, false);
+
+    /** The longest step of a usual gap, or the whole of another gap. */
+    private final long stepMillis;
+
+    private final long strideMillis;
+    private final boolean isUsual;
+
+    private Ageing(long stepMillis, long strideMillis, boolean isUsual) {
+        this.stepMillis = stepMillis;
+        this.strideMillis = strideMillis;
+        this.isUsual = isUsual;
+    }
+
+    /** A gap that no delay explains is a leap or an outage. It counts for nothing, so any number of those do no harm. */
+    static Ageing over(long gapMillis, long longestStepMillis, Retention retention) {
+        if (!needsWitnesses(retention)) {
+            return NONE;
+        }
+        long usualMillis = longestUsualGapMillis(retention);
+        return new Ageing(
+                gapMillis <= usualMillis ? longestStepMillis : gapMillis,
+                gapMillis <= usualMillis + LONGEST_DELAY_MILLIS ? strideMillis(retention) : 0,
+                gapMillis <= usualMillis);
+    }
+
+    /** By how much this gap puts off a mark whose longest step so far was the given one. */
+    long uncountedMillis(long longestStepMillis) {
+        return Math.max(0, stepMillis - (isUsual ? Math.max(strideMillis, longestStepMillis) : strideMillis));
+    }
+
+    /** That mark's longest step from now on. One within the stride need not be remembered. */
+    long longestStepAfter(long longestStepMillis) {
+        return isUsual && stepMillis > strideMillis ? Math.max(longestStepMillis, stepMillis) : longestStepMillis;
+    }
 
     /** What is kept for ever needs no witness, and nor does what a deleted topic has left. */
     static boolean needsWitnesses(Retention retention) {
@@ -24,26 +64,29 @@ final class Ageing {
 
     /** A partition whose records have yet to expire makes a checkpoint at least this often. */
     static long intervalMillis(Retention retention) {
-        return Math.max(retention.millis() / STRIDES_PER_RETENTION, LEAST_INTERVAL_MILLIS);
+        return Math.max(
+                retention.millis() / GAPS_PER_RETENTION,
+                Math.clamp(retention.millis() / GAPS_PER_BRIEF_RETENTION, 1000, MINUTE_MILLIS));
     }
 
+    private static long longestUsualGapMillis(Retention retention) {
+        return Math.max(intervalMillis(retention), MINUTE_MILLIS) + USUAL_DELAY_MILLIS;
+    }
+
+    /** It covers every usual gap, unless that could multiply the retention, as under 16 minutes. */
     private static long strideMillis(Retention retention) {
-        return intervalMillis(retention) + USUAL_DELAY_MILLIS;
+        long usualMillis = longestUsualGapMillis(retention);
+        return usualMillis <= retention.millis() / 8 ? usualMillis : retention.millis() / 16;
     }
 
-    /** How much longer records are kept. A retention of under 16 minutes gets less than a stride, which could multiply it. */
+    /**
+     * How much longer every record is kept. A lying leader can move a minute of a leap into other steps, by dating the batch
+     * before it ahead and the one after it behind. That is added to the stride, unless it would be over an eighth of the retention.
+     */
     static long spareMillis(Retention retention) {
         if (!needsWitnesses(retention)) {
             return 0;
         }
-        return strideMillis(retention) <= retention.millis() / 8 ? strideMillis(retention) : retention.millis() / 16;
-    }
-
-    /** A gap that no delay explains is a leap or an outage. It counts for nothing, so any number of those do no harm. */
-    static long countedMillis(long gapMillis, Retention retention) {
-        if (!needsWitnesses(retention) || gapMillis <= strideMillis(retention)) {
-            return gapMillis;
-        }
-        return gapMillis <= strideMillis(retention) + LONGEST_DELAY_MILLIS ? spareMillis(retention) : 0;
+        return strideMillis(retention) + (USUAL_DELAY_MILLIS <= retention.millis() / 8 ? USUAL_DELAY_MILLIS : 0);
     }
 }

@@ -44,6 +44,7 @@ public final class LogSummary implements Encodable {
     // The flags at the end of its byte form. Level 1 had only the first.
     private static final int LACKS_MARKS = 1;
     private static final int HAS_APPS = 2;
+    private static final int HAS_STEPS = 4;
 
     private final Accumulator history;
 
@@ -67,6 +68,11 @@ public final class LogSummary implements Encodable {
     private long uncoveredSinceMillis;
     private long lastCheckpointMillis;
     private long checkpointedUnder;
+
+    // Of the batches since the last checkpoint: how far their times have moved on from it, and the longest step. See
+    // Ageing.
+    private long steppedMillis;
+    private long longestStepMillis;
 
     // The epochs of the last batch and of the last checkpoint. Their governance heights do not tell, as those may have
     // been lost.
@@ -112,6 +118,8 @@ public final class LogSummary implements Encodable {
         copy.uncoveredSinceMillis = uncoveredSinceMillis;
         copy.lastCheckpointMillis = lastCheckpointMillis;
         copy.checkpointedUnder = checkpointedUnder;
+        copy.steppedMillis = steppedMillis;
+        copy.longestStepMillis = longestStepMillis;
         copy.epoch = epoch;
         copy.checkpointedIn = checkpointedIn;
         copy.rows = rows;
@@ -200,7 +208,12 @@ public final class LogSummary implements Encodable {
         epoch = batch.header().epoch();
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
+        boolean agesInStrides = batch.header().level() >= FormatLevel.SECOND;
         if (checkpoint == null) {
+            if (agesInStrides) {
+                longestStepMillis = longestStepUntil(time);
+                steppedMillis = time - lastCheckpointMillis;
+            }
             retainedByApps.addSamples(batch, totalBytes, appAndBytes);
             totalBytes += batch.sizeBytes();
             uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
@@ -212,8 +225,7 @@ public final class LogSummary implements Encodable {
             }
             return;
         }
-        boolean agesInStrides = batch.header().level() >= FormatLevel.SECOND;
-        trimPoints.postpone(agesInStrides ? uncountedMillis(time, checkpoint.retention()) : 0);
+        trimPoints.pass(agesInStrides ? gapUntil(time, checkpoint.retention()) : Ageing.NONE);
         if (uncoveredBytes > 0) {
             retained.chargeCheckpoint();
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
@@ -230,6 +242,8 @@ public final class LogSummary implements Encodable {
         onMarksChanged();
         uncoveredBytes = 0;
         uncoveredSinceMillis = 0;
+        steppedMillis = 0;
+        longestStepMillis = 0;
         rows = checkpoint.here().publishers();
         lastCheckpointMillis = time;
         lastRemoval = checkpoint.removal().with(RowRemoval.NONE.rows());
@@ -237,10 +251,13 @@ public final class LogSummary implements Encodable {
         checkpointedIn = epoch;
     }
 
-    /** By how much a next checkpoint with this time puts every mark off. */
-    private long uncountedMillis(long timeMillis, Retention retention) {
-        long gapMillis = timeMillis - lastCheckpointMillis;
-        return gapMillis - Ageing.countedMillis(gapMillis, awaitedAge(retention));
+    /** How a next checkpoint with this time ages the marks. */
+    private Ageing gapUntil(long timeMillis, Retention retention) {
+        return Ageing.over(timeMillis - lastCheckpointMillis, longestStepUntil(timeMillis), awaitedAge(retention));
+    }
+
+    private long longestStepUntil(long timeMillis) {
+        return Math.max(longestStepMillis, timeMillis - lastCheckpointMillis - steppedMillis);
     }
 
     /** The age whose strides count. A least age's are shorter, and would cost an idle partition many checkpoints once it is reached. */
@@ -250,9 +267,10 @@ public final class LogSummary implements Encodable {
                 : retention;
     }
 
-    /** The time by which that checkpoint judges the marks as they stand. */
-    private long trimTimeMillis(long timeMillis, Retention retention) {
-        return timeMillis - uncountedMillis(timeMillis, retention) - doubtMillis(timeMillis, retention);
+    /** How many marks that checkpoint trims. */
+    private int trimmedMarks(long timeMillis, Retention retention) {
+        return expiredMarks(
+                timeMillis - doubtMillis(timeMillis, retention), gapUntil(timeMillis, retention), retention);
     }
 
     private void onMarksChanged() {
@@ -283,17 +301,16 @@ public final class LogSummary implements Encodable {
         long doubt = doubtMillis(timeMillis, retention);
         long slack = retention.clockSlackMillis();
         return (uncoveredBytes == 0 || timeMillis + doubt >= clockMillis - slack)
-                && expiredMarks(trimTimeMillis(timeMillis, retention), retention)
-                        <= expiredMarks(clockMillis + slack, retention);
+                && trimmedMarks(timeMillis, retention) <= expiredMarks(clockMillis + slack, Ageing.NONE, retention);
     }
 
     /** A mark that has expired takes those before it along, whatever their times: all their records are older. */
-    private int expiredMarks(long timeMillis, Retention retention) {
+    private int expiredMarks(long timeMillis, Ageing gap, Retention retention) {
         int expired = trimPoints.count();
         while (expired > 0
-                && timeMillis < expiresAt(trimPoints.timeMillis(expired - 1), retention)
+                && timeMillis < expiresAt(trimPoints.timeMillisAfter(expired - 1, gap), retention)
                 && (totalBytes - trimPoints.totalBytes(expired - 1) < retention.bytes()
-                        || timeMillis < mayGoBySizeAt(trimPoints.timeMillis(expired - 1), retention))) {
+                        || timeMillis < mayGoBySizeAt(trimPoints.timeMillisAfter(expired - 1, gap), retention))) {
             expired--;
         }
         return expired;
@@ -361,7 +378,8 @@ public final class LogSummary implements Encodable {
     }
 
     public boolean hasExpiredMarkAt(long timeMillis, Retention retention) {
-        return timeMillis - uncountedMillis(timeMillis, retention) >= firstExpiryMillis(retention);
+        return timeMillis >= firstExpiryMillis(retention)
+                && expiredMarks(timeMillis, gapUntil(timeMillis, retention), retention) > 0;
     }
 
     /** From when there is a mark to trim to, if no checkpoint is late. */
@@ -380,7 +398,7 @@ public final class LogSummary implements Encodable {
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
-        int expired = expiredMarks(trimTimeMillis(timeMillis, retention), retention);
+        int expired = trimmedMarks(timeMillis, retention);
         Snapshot trimTo = expired == 0 ? trimPoints.start() : trimPoints.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         // But everybody replays the governance log from its first batch, and recoveries may begin it with checkpoints.
@@ -389,7 +407,7 @@ public final class LogSummary implements Encodable {
         return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);
     }
 
-    /** A liar may have dated the mark one slack early, and may date the trim one slack late. A leap of the clocks may pass for one stride. */
+    /** A liar may have dated the mark one slack early, and may date the trim one slack late. It may hide some of a leap, too. */
     private static long expiresAt(long markMillis, Retention retention) {
         return markMillis + retention.millis() + 2 * retention.clockSlackMillis() + Ageing.spareMillis(retention);
     }
@@ -415,16 +433,23 @@ public final class LogSummary implements Encodable {
         summary.rows = in.u64();
         summary.lastRemoval = RowRemoval.read(in);
         int flags = in.u8();
-        MalformedException.require(flags <= (LACKS_MARKS | HAS_APPS), "a log's summary has an unknown flag");
+        MalformedException.require(
+                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS), "a log's summary has an unknown flag");
         summary.lacksMarks = (flags & LACKS_MARKS) != 0;
         if ((flags & HAS_APPS) != 0) {
             summary.retainedByApps = RetainedBytes.read(in, ByteReader::i64);
+        }
+        if ((flags & HAS_STEPS) != 0) {
+            summary.steppedMillis = in.i64();
+            summary.longestStepMillis = in.u64();
+            summary.trimPoints.readSteps(in);
         }
         return summary;
     }
 
     @Override
     public void write(ByteWriter out) {
+        boolean hasSteps = steppedMillis != 0 || trimPoints.hasSteps();
         out.put(history).put(trimPoints);
         retained.write(out, member -> out.u8((int) member));
         out.i64(totalBytes)
@@ -436,9 +461,15 @@ public final class LogSummary implements Encodable {
                 .u32(checkpointedIn)
                 .i64(rows)
                 .put(lastRemoval)
-                .u8((lacksMarks ? LACKS_MARKS : 0) | (retainedByApps.isEmpty() ? 0 : HAS_APPS));
+                .u8((lacksMarks ? LACKS_MARKS : 0)
+                        | (retainedByApps.isEmpty() ? 0 : HAS_APPS)
+                        | (hasSteps ? HAS_STEPS : 0));
         if (!retainedByApps.isEmpty()) {
             retainedByApps.write(out, out::i64);
+        }
+        if (hasSteps) {
+            out.i64(steppedMillis).i64(longestStepMillis);
+            trimPoints.writeSteps(out);
         }
     }
 

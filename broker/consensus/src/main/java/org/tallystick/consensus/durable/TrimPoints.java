@@ -13,14 +13,15 @@ import org.tallystick.ledger.log.Snapshot;
  */
 final class TrimPoints implements Encodable {
     private static final int MAX_MARKS = 1 << 16;
-    private static final int MARK_BYTES = Long.BYTES + Snapshot.BYTES;
+    private static final int LONGEST_STEP_AT = Long.BYTES + Snapshot.BYTES;
+    private static final int MARK_BYTES = LONGEST_STEP_AT + Long.BYTES;
     private static final int SPARE_MARKS = 4;
 
     // Where two of a snapshot's fields lie in its byte form.
     private static final int HEIGHT_AT = 4;
     private static final int TOTAL_BYTES_AT = 68;
 
-    /** The trim point's snapshot, and then each mark's time and snapshot. */
+    /** The trim point's snapshot, and then each mark's time, snapshot and longest step. */
     private byte[] bytes;
 
     private int count;
@@ -76,13 +77,40 @@ final class TrimPoints implements Encodable {
             bytes = Arrays.copyOf(bytes, placeOf(2 * count + SPARE_MARKS));
         }
         BigEndian.putLong(bytes, placeOf(count), timeMillis);
+        BigEndian.putLong(bytes, placeOf(count) + LONGEST_STEP_AT, 0);
         put(snapshot, placeOf(count++) + Long.BYTES);
     }
 
-    /** Makes every mark so much younger: see {@link Ageing}. */
-    void postpone(long millis) {
-        for (int mark = 0; millis > 0 && mark < count; mark++) {
-            BigEndian.putLong(bytes, placeOf(mark), timeMillis(mark) + millis);
+    private long longestStepMillis(int mark) {
+        return BigEndian.getLong(bytes, placeOf(mark) + LONGEST_STEP_AT);
+    }
+
+    /** The mark's time once it has been put off by what does not count of that gap. */
+    long timeMillisAfter(int mark, Ageing gap) {
+        return timeMillis(mark) + gap.uncountedMillis(longestStepMillis(mark));
+    }
+
+    void pass(Ageing gap) {
+        for (int mark = 0; mark < count; mark++) {
+            BigEndian.putLong(bytes, placeOf(mark), timeMillisAfter(mark, gap));
+            BigEndian.putLong(bytes, placeOf(mark) + LONGEST_STEP_AT, gap.longestStepAfter(longestStepMillis(mark)));
+        }
+    }
+
+    /** The oldest mark has seen every step that any has. Level 1 knew none. */
+    boolean hasSteps() {
+        return count > 0 && longestStepMillis(0) > 0;
+    }
+
+    void readSteps(ByteReader in) {
+        for (int mark = 0; mark < count; mark++) {
+            BigEndian.putLong(bytes, placeOf(mark) + LONGEST_STEP_AT, in.u64());
+        }
+    }
+
+    void writeSteps(ByteWriter out) {
+        for (int mark = 0; mark < count; mark++) {
+            out.i64(longestStepMillis(mark));
         }
     }
 
@@ -122,6 +150,10 @@ final class TrimPoints implements Encodable {
 
     @Override
     public void write(ByteWriter out) {
-        out.u32(count).raw(bytes, placeOf(0), count * MARK_BYTES).raw(bytes, 0, Snapshot.BYTES);
+        out.u32(count);
+        for (int mark = 0; mark < count; mark++) {
+            out.raw(bytes, placeOf(mark), LONGEST_STEP_AT);
+        }
+        out.raw(bytes, 0, Snapshot.BYTES);
     }
 }
