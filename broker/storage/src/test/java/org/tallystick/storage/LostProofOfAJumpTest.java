@@ -40,13 +40,15 @@ class LostProofOfAJumpTest {
             lost.batches.add(recordAfter(lost.head(), publisher));
         }
         long expiry = 2 * kept.retention.millis() + 60_000;
-        Batch lostTrim = lost.checkpointAt(expiry);
+        lost.batches.add(lost.checkpointAt(expiry));
+        Batch lostTrim = lost.checkpointAt(2 * expiry);
         var trim = CertifiedCheckpoint.of(new CertifiedRange(List.of(lostTrim), certificateOf(lostTrim)), 0);
         assertThat(trim.checkpoint().start().height()).isOne();
 
         var journal = new ArrayList<JournalRecord>();
         journal.add(
                 new JournalRecord.Skipped(new LogStart(trim, kept.summaryAt(1).history(), kept.entriesAt(1))));
+        kept.batches.add(kept.checkpointAt(expiry));
         kept.batches.add(kept.checkpointAt(2 * expiry));
         Batch latest = kept.checkpointAt(3 * expiry);
         kept.batches.add(latest);
