@@ -21,7 +21,7 @@ The eleventh reading weakened assumption 4 for clients and offline verifiers. **
 A subscriber already does both when it starts, which is now tested. The publisher's fix reuses `ProofScreen`. It costs a client that reaches no quorum a wait, if its slice was cut after a change and certified with the retired key.
 Slices that were under way at the change cost nothing, which is why it goes by the epoch of the cut.
 
-The rest is listed as NEW-CLIENT-100. The governance log, a signed recovery, single queries and a running subscriber each take such a proof at once, and the first two are kept. Each would have to ask a quorum or mark its answer, and be judged again when the roster grows.
+The rest was listed as NEW-CLIENT-100, and has [since been fixed](bugs/bug-new-client-100.md). The governance log, a signed recovery, single queries and a running subscriber each take such a proof at once, and the first two are kept. Each would have to ask a quorum or mark its answer, and be judged again when the roster grows.
 Only the governance log's case was run.
 
 ## A distant expiry in a bar

@@ -7,8 +7,17 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
  *
  * @param fromOffset the first offset missed. After a start by time it is only a lower bound
  * @param resumeAt the trim point
+ * @param possiblyStale whether the checkpoint has a retired key's signature, and too few members answered to rule out a forgery
  */
-public record Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof) {
+public record Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof, boolean possiblyStale) {
+    public Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof) {
+        this(fromOffset, resumeAt, proof, false);
+    }
+
+    public Gap markedAsPossiblyStale() {
+        return new Gap(fromOffset, resumeAt, proof, true);
+    }
+
     public TopicPartition topicPartition() {
         return resumeAt.topicPartition();
     }
@@ -22,6 +31,7 @@ public record Gap(long fromOffset, Position resumeAt, CertifiedCheckpoint proof)
     public String toString() {
         return "Offsets " + fromOffset + " to " + (toOffset() - 1) + " of " + topicPartition()
                 + " passed the topic's retention before they were read, as a certified checkpoint proves. Reading"
-                + " goes on from offset " + toOffset() + ".";
+                + " goes on from offset " + toOffset() + "."
+                + (possiblyStale ? " Too few members answered to confirm that." : "");
     }
 }

@@ -79,6 +79,7 @@ public final class CertifiedLog {
 
     private final List<SignedRecovery> recoveries = new ArrayList<>();
 
+    private Roster signersRoster;
     private long view;
 
     Runnable onRecovery = () -> {};
@@ -94,6 +95,7 @@ public final class CertifiedLog {
             nodes.add(new NodeEntry(nodeKeys.get(member).publicKeys(), address, address));
         }
         roster = Roster.founding("test", members, List.of(new Group(nodes)));
+        signersRoster = roster;
         catalog = new Catalog(roster);
     }
 
@@ -101,6 +103,13 @@ public final class CertifiedLog {
         PrivateKeys keys = PrivateKeys.generate(random);
         var app = new AppId(0, name, keys.publicKeys());
         return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
+    }
+
+    /** From now on, and in all that is logged already, the certificates are signed with the keys of that roster. */
+    public void signWith(Roster latest, Map<Integer, PrivateKeys> newKeys) {
+        signersRoster = latest;
+        newKeys.forEach(nodeKeys::set);
+        ranges.values().forEach(log -> log.replaceAll(range -> certify(range.first(), 5)));
     }
 
     /** The command that adds a second group, signed by every member. */
@@ -345,8 +354,9 @@ public final class CertifiedLog {
         var envelope = new MerkleTree(List.of(MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL))));
         var votes = new ArrayList<SignedVote>();
         for (int signer = firstSigner; signer < firstSigner + signers; signer++) {
-            Signature signature =
-                    nodeKeys.get(signer).signing().sign(StatementProof.message(roster, 0, signer, 1, envelope.root()));
+            Signature signature = nodeKeys.get(signer)
+                    .signing()
+                    .sign(StatementProof.message(signersRoster, 0, signer, 1, envelope.root()));
             votes.add(new SignedVote(LeafSet.ALL, new StatementProof(signer, envelope.path(0), signature)));
         }
         return new CertifiedRange(

@@ -59,7 +59,7 @@ final class GovernanceHedge {
     private void fetch(Link link) {
         long height = reader.height();
         asked.set(link.member);
-        link.ask(
+        link.askPastTheGate(
                 id -> new ToNode.Fetch(id, Catalog.GOVERNANCE_PARTITION, height, Long.MAX_VALUE >>> 2, RANGE_BYTES),
                 answer -> {
                     asked.clear(link.member);

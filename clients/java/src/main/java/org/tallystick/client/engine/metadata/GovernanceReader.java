@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.RosterCheck;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
 import org.tallystick.client.engine.time.Scheduler;
@@ -64,6 +65,11 @@ public final class GovernanceReader implements RouteUser {
         boolean wereAllAsked;
         boolean isConfirmed;
 
+        /** Whether it makes do with an unconfirmed log, once no quorum has answered about that. */
+        boolean takesUnconfirmed;
+
+        boolean heardNoQuorum;
+
         Wait(
                 Predicate<Catalog> goal,
                 Assurance assurance,
@@ -82,6 +88,7 @@ public final class GovernanceReader implements RouteUser {
     private final TrustedRoster trusted;
     private final AppId app;
     private final Route route;
+    private final RosterCheck rosterCheck;
     private final List<Wait> waits = new ArrayList<>();
     private final Scheduler.DeferredTask advance;
     private final Scheduler.Alarm check;
@@ -97,6 +104,7 @@ public final class GovernanceReader implements RouteUser {
     private boolean hasAskedWhatWasKept;
 
     private boolean isAskingWhatWasKept;
+    private boolean isCheckingRoster;
 
     /** Only while it is reading, as every message of the client would otherwise pass through here. */
     private boolean isOnRoute;
@@ -113,7 +121,9 @@ public final class GovernanceReader implements RouteUser {
     private long progressAtMicros;
     private long nextQueryAtMicros = Long.MIN_VALUE;
 
-    GovernanceReader(Scheduler scheduler, TrustedRoster trusted, AppId app, Route route) {
+    /** @param rosterCheck that of group 0, whose keys certify the log wherever it is read */
+    GovernanceReader(Scheduler scheduler, TrustedRoster trusted, AppId app, Route route, RosterCheck rosterCheck) {
+        this.rosterCheck = rosterCheck;
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.app = app;
@@ -162,7 +172,20 @@ public final class GovernanceReader implements RouteUser {
             long deadlineMicros,
             Outcome outcome,
             Consumer<ClientException> onFailure) {
-        waits.add(new Wait(goal, assurance, deadlineMicros, outcome, onFailure));
+        await(goal, assurance, deadlineMicros, assurance == Assurance.BEST_EFFORT, outcome, onFailure);
+    }
+
+    /** @param takesUnconfirmed whether the goal may be met by a log that {@link #isUnconfirmed}, if no quorum answers (P5) */
+    void await(
+            Predicate<Catalog> goal,
+            Assurance assurance,
+            long deadlineMicros,
+            boolean takesUnconfirmed,
+            Outcome outcome,
+            Consumer<ClientException> onFailure) {
+        var wait = new Wait(goal, assurance, deadlineMicros, outcome, onFailure);
+        wait.takesUnconfirmed = takesUnconfirmed;
+        waits.add(wait);
         if (!isOnRoute) {
             isOnRoute = true;
             route.add(this);
@@ -228,6 +251,7 @@ public final class GovernanceReader implements RouteUser {
             for (Wait wait : waits) {
                 wait.wereAllAsked = false;
                 wait.isConfirmed = false;
+                wait.heardNoQuorum = false;
             }
             subscribe(link);
         }
@@ -238,7 +262,7 @@ public final class GovernanceReader implements RouteUser {
             return;
         }
         startAgainIfGivenUp();
-        ClientException revoked = revocation(log.catalog());
+        ClientException revoked = log.isUnconfirmed() ? route.voided() : revocation(log.catalog());
         if (revoked != null) {
             waits.forEach(wait -> scheduler.later(() -> wait.onFailure.accept(revoked)));
             waits.clear();
@@ -249,6 +273,9 @@ public final class GovernanceReader implements RouteUser {
         if (waits.isEmpty()) {
             stop();
             return;
+        }
+        if (log.isUnconfirmed() && (isCaughtUp || !isGrowing())) {
+            checkRoster();
         }
         check.setIn(route.delay.quietMicros());
         route.wake();
@@ -276,6 +303,31 @@ public final class GovernanceReader implements RouteUser {
         }
     }
 
+    /** Seldom needed, since a checkpoint under the new keys follows every change. */
+    private void checkRoster() {
+        if (isCheckingRoster) {
+            return;
+        }
+        isCheckingRoster = true;
+        GovernanceLog asked = log;
+        long height = log.height();
+        List<Wait> covered = List.copyOf(waits);
+        rosterCheck.run(isCurrent -> {
+            isCheckingRoster = false;
+            if (isCurrent) {
+                asked.confirm(height);
+            }
+            covered.forEach(wait -> wait.heardNoQuorum = !isCurrent);
+            if (isWaiting()) {
+                advance.request();
+            }
+        });
+    }
+
+    boolean isUnconfirmed() {
+        return log.isUnconfirmed();
+    }
+
     private void suspect(Reason reason, long height) {
         if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
             route.delay.backOffTo(2 * route.delay.patienceMicros());
@@ -291,9 +343,12 @@ public final class GovernanceReader implements RouteUser {
         };
         // While batches still come, a later one may undo the goal, as by deleting the topic.
         boolean isAtRest = isCaughtUp || !isGrowing() || scheduler.now() >= wait.deadlineMicros;
-        if ((isAtRest && wait.goal.test(log.catalog())) || (isCaughtUp && isAssured)) {
+        boolean isSound = !log.isUnconfirmed();
+        boolean isOver = (isAtRest && wait.goal.test(log.catalog()))
+                || (isCaughtUp && isAssured && (isSound || wait.assurance == Assurance.BEST_EFFORT));
+        if (isOver && (isSound || (wait.takesUnconfirmed && wait.heardNoQuorum))) {
             Catalog seen = log.catalog();
-            scheduler.later(() -> wait.outcome.accept(seen, wait.isConfirmed));
+            scheduler.later(() -> wait.outcome.accept(seen, wait.isConfirmed && isSound));
             return true;
         }
         if (scheduler.now() >= wait.deadlineMicros) {
@@ -448,6 +503,11 @@ public final class GovernanceReader implements RouteUser {
 
     /** Takes what the log lacks of a range that starts within it or at its end. Returns false if that is nothing. */
     private boolean append(CertifiedRange range) throws InvalidProofException {
+        if (log.mayBeForged()) {
+            // An honest member's range would not continue it.
+            advance.request();
+            return false;
+        }
         long known = log.height() + 1 - range.first().height();
         List<Batch> batches = range.batches();
         if (known >= batches.size()) {

@@ -66,7 +66,7 @@ public final class TopicDirectory {
         this.trusted = trusted;
         this.app = app;
         this.routes = routes;
-        this.governance = new GovernanceReader(scheduler, trusted, app, routes.main(GroupTree.ROOT));
+        this.governance = newReader(GroupTree.ROOT);
         this.denials = new DenialChecker(app, governance, this::onLost);
         this.lossCheck = new LostDecisionsCheck(scheduler, trusted, routes.main(GroupTree.ROOT), this::learnKept);
         this.receipts = new ReceiptFactory(trusted);
@@ -90,6 +90,15 @@ public final class TopicDirectory {
         return !lost.isEmpty() && lost.contains(topic.firstPartition());
     }
 
+    /** True for a topic that {@link #findKept} took from an unconfirmed log, until {@link #find} has found the same. */
+    public boolean isUnconfirmed(Topic topic) {
+        Topic found = used.get(topic.name());
+        return found == null
+                || found.firstPartition() != topic.firstPartition()
+                || found.partitionCount() != topic.partitionCount()
+                || !found.groups().equals(topic.groups());
+    }
+
     private void onLost(int partition) {
         used.values().stream()
                 .filter(topic -> partition >= topic.firstPartition()
@@ -108,19 +117,31 @@ public final class TopicDirectory {
      * at the end of a turn, never from within this call.
      */
     public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        findProven(name, 0, deadlineMicros, found, failed);
+        findProven(name, 0, deadlineMicros, false, found, failed);
     }
 
     /**
      * Like {@link #find}, but not a topic that a recovery has lost, if a quorum of group 0 answers. Otherwise the topic is found
-     * all the same (P5). A publisher can do without this, because a lost topic takes no message.
+     * all the same (P5), and may be one that {@link #isUnconfirmed}. A publisher can do without this, because a lost topic takes no
+     * message.
      */
     public void findKept(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        find(
+        findKept(name, deadlineMicros, true, found, failed);
+    }
+
+    private void findKept(
+            String name,
+            long deadlineMicros,
+            boolean takesUnconfirmed,
+            Consumer<Topic> found,
+            Consumer<ClientException> failed) {
+        findProven(
                 name,
+                0,
                 deadlineMicros,
+                takesUnconfirmed,
                 topic -> {
-                    if (isConfirmed(topic)) {
+                    if (isUnconfirmed(topic) || isConfirmed(topic)) {
                         found.accept(topic);
                     } else {
                         confirm(topic, deadlineMicros, found, failed);
@@ -147,7 +168,7 @@ public final class TopicDirectory {
                 onKept.accept(shown);
             } else {
                 // Every reader now refuses the lost branch, and starts again if it has read that.
-                search(shown.name(), 0, deadlineMicros, onKept, failed);
+                new Search(shown.name(), 0, deadlineMicros, false, onKept, failed).start();
             }
         });
     }
@@ -160,31 +181,27 @@ public final class TopicDirectory {
 
     /** @param proofEpoch the earliest that the checkpoint may be of */
     private void findProven(
-            String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+            String name,
+            int proofEpoch,
+            long deadlineMicros,
+            boolean takesUnconfirmed,
+            Consumer<Topic> found,
+            Consumer<ClientException> failed) {
         Topic known = known(name, proofEpoch);
         if (known != null) {
             scheduler.later(() -> found.accept(known));
         } else {
-            search(name, proofEpoch, deadlineMicros, found, failed);
+            new Search(name, proofEpoch, deadlineMicros, takesUnconfirmed, found, failed).start();
         }
     }
 
-    private void search(
-            String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        var search = new Search(name, proofEpoch, deadlineMicros, found, failed);
-        if (trusted.roster().groups().size() == 1) {
-            search.askRoot();
-        } else {
-            search.askFollower();
-        }
-    }
-
-    /** Like {@link #findKept}, for one partition and within the time that a request may take. */
+    /** Like {@link #findKept}, for one partition and within the time that a request may take. Its topic is never unconfirmed. */
     public void locate(TopicPartition name, Consumer<Place> found, Consumer<ClientException> failed) {
         int index = name.partition();
         findKept(
                 name.topic(),
                 routes.requestDeadline(),
+                false,
                 topic -> {
                     if (index < topic.partitionCount()) {
                         found.accept(new Place(name, topic.partitionId(index), topic.groupOf(index)));
@@ -201,6 +218,7 @@ public final class TopicDirectory {
                 place.name.topic(),
                 receipts.lastRekeying(),
                 routes.requestDeadline(),
+                false,
                 topic -> found.accept(Objects.requireNonNull(receipts.proofOf(place.partition))),
                 failed);
     }
@@ -224,6 +242,7 @@ public final class TopicDirectory {
                     topic,
                     receipts.lastRekeying(),
                     routes.requestDeadline(),
+                    false,
                     renewed -> renewing.remove(topic),
                     error -> renewing.remove(topic));
         }
@@ -234,6 +253,7 @@ public final class TopicDirectory {
         private final String name;
         private final int proofEpoch;
         private final long deadlineMicros;
+        private final boolean takesUnconfirmed;
         private final Consumer<Topic> found;
         private final Consumer<ClientException> failed;
         private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
@@ -246,30 +266,41 @@ public final class TopicDirectory {
                 String name,
                 int proofEpoch,
                 long deadlineMicros,
+                boolean takesUnconfirmed,
                 Consumer<Topic> found,
                 Consumer<ClientException> failed) {
             this.name = name;
             this.proofEpoch = proofEpoch;
             this.deadlineMicros = deadlineMicros;
+            this.takesUnconfirmed = takesUnconfirmed;
             this.found = found;
             this.failed = failed;
         }
 
-        void askFollower() {
+        void start() {
+            if (trusted.roster().groups().size() == 1) {
+                askRoot();
+            } else {
+                askFollower();
+            }
+        }
+
+        private void askFollower() {
             // The group first asked has this long to itself.
             headStart.setIn(SLOW_RETRY_MICROS);
             nextFollower.setIn(2 * SLOW_RETRY_MICROS);
-            follower()
-                    .await(
-                            this::isAnsweredBy,
-                            Assurance.ONE_MEMBER,
-                            deadlineMicros,
-                            (catalog, isConfirmed) -> {
-                                if (!conclude(catalog)) {
-                                    askBoth();
-                                }
-                            },
-                            this::fail);
+            GovernanceReader first = follower();
+            first.await(
+                    this::isAnsweredBy,
+                    Assurance.ONE_MEMBER,
+                    deadlineMicros,
+                    takesUnconfirmed,
+                    (catalog, isConfirmed) -> {
+                        if (!conclude(first, catalog)) {
+                            askBoth();
+                        }
+                    },
+                    this::fail);
         }
 
         /** Both groups may be down, and any other has the proof. One further group is asked at a time, each in turn. */
@@ -287,9 +318,10 @@ public final class TopicDirectory {
                                 this::isAnsweredBy,
                                 Assurance.NONE,
                                 scheduler.now() + TIMEOUT_MICROS,
+                                takesUnconfirmed,
                                 (catalog, isConfirmed) -> {
                                     firstFollower = isOver ? firstFollower : group;
-                                    conclude(catalog);
+                                    conclude(follower(group), catalog);
                                 },
                                 error -> {});
             }
@@ -299,13 +331,14 @@ public final class TopicDirectory {
         private void askBoth() {
             if (!isOver) {
                 askRoot();
-                follower()
-                        .await(
-                                this::isAnsweredBy,
-                                Assurance.NONE,
-                                deadlineMicros,
-                                (catalog, isConfirmed) -> conclude(catalog),
-                                this::fail);
+                GovernanceReader first = follower();
+                first.await(
+                        this::isAnsweredBy,
+                        Assurance.NONE,
+                        deadlineMicros,
+                        takesUnconfirmed,
+                        (catalog, isConfirmed) -> conclude(first, catalog),
+                        this::fail);
             }
         }
 
@@ -321,10 +354,11 @@ public final class TopicDirectory {
                     this::isAnsweredBy,
                     assurance,
                     deadlineMicros,
+                    takesUnconfirmed,
                     (catalog, isConfirmed) -> {
                         if (catalog.topic(name).isEmpty()) {
                             fail(missing(name, catalog));
-                        } else if (!conclude(catalog)) {
+                        } else if (!conclude(governance, catalog)) {
                             // The topic exists, so its checkpoint is due.
                             askRoot(Assurance.NONE);
                         }
@@ -336,13 +370,23 @@ public final class TopicDirectory {
             return isOver
                     || catalog.topic(name)
                             .filter(topic -> catalog.placements().canProve(topic.firstPartition(), proofEpoch))
+                            // The client takes no added group from an unconfirmed log.
+                            .filter(topic -> topic.groups().stream()
+                                    .allMatch(group ->
+                                            group < trusted.roster().groups().size()))
                             .isPresent();
         }
 
         /** Returns false if the look-up goes on. */
-        private boolean conclude(Catalog catalog) {
+        private boolean conclude(GovernanceReader reader, Catalog catalog) {
             if (isAnsweredBy(catalog) && end()) {
-                found.accept(use(catalog.topic(name).orElseThrow(), catalog));
+                Topic topic = catalog.topic(name).orElseThrow();
+                if (reader.isUnconfirmed()) {
+                    trusted.learnUnconfirmedHosts(topic);
+                } else {
+                    use(topic, catalog);
+                }
+                found.accept(topic);
             }
             return isOver;
         }
@@ -362,6 +406,11 @@ public final class TopicDirectory {
         }
     }
 
+    private GovernanceReader newReader(int group) {
+        return new GovernanceReader(
+                scheduler, trusted, app, routes.main(group), routes.main(GroupTree.ROOT).rosterCheck);
+    }
+
     private GovernanceReader follower() {
         if (firstFollower == 0) {
             firstFollower =
@@ -372,19 +421,18 @@ public final class TopicDirectory {
 
     private GovernanceReader follower(int group) {
         return followers.computeIfAbsent(group, ignored -> {
-            var reader = new GovernanceReader(scheduler, trusted, app, routes.main(group));
+            var reader = newReader(group);
             reader.learnKept();
             return reader;
         });
     }
 
     /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
-    private Topic use(Topic topic, Catalog catalog) {
+    private void use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
         lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
-        return topic;
     }
 
     private ClientException missing(String name, Catalog catalog) {

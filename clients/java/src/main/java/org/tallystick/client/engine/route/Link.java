@@ -40,7 +40,7 @@ public final class Link implements Network.Receiver {
         void accept(@Nullable ToClient answer) throws InvalidProofException;
     }
 
-    private record Question(long id, ToNode request, Answer answer, long askedAtMicros) {}
+    private record Question(long id, ToNode request, Answer answer, long askedAtMicros, boolean skipsTheGate) {}
 
     public final int member;
 
@@ -59,6 +59,7 @@ public final class Link implements Network.Receiver {
     private final TrustedRoster trusted;
     private final Route route;
     private final Network.Connection connection;
+    private final ProofGate gate;
     private final Scheduler.Alarm check;
     private final long madeAtMicros;
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
@@ -86,6 +87,7 @@ public final class Link implements Network.Receiver {
     private long heardAtMicros;
     private long usedAtMicros;
     private long answeredAtMicros;
+    private boolean isUnconfirmed;
     private boolean isClosed;
     private boolean hasFailed;
 
@@ -94,6 +96,7 @@ public final class Link implements Network.Receiver {
         this.trusted = trusted;
         this.route = route;
         this.member = member;
+        this.gate = new ProofGate(trusted.retiredKeys, route, this);
         this.check = scheduler.alarm(this::check);
         this.madeAtMicros = scheduler.now();
         this.heardAtMicros = scheduler.now();
@@ -113,7 +116,12 @@ public final class Link implements Network.Receiver {
     }
 
     public Message.Source source() {
-        return new Message.Source(member, standing != Standing.CURRENT);
+        return new Message.Source(member, standing != Standing.CURRENT || isUnconfirmed);
+    }
+
+    /** Whether the message being handled came with a proof that the {@link ProofGate} could not get confirmed. */
+    public boolean isUnconfirmed() {
+        return isUnconfirmed;
     }
 
     /** What ended it, as the rest of a sentence. */
@@ -248,7 +256,21 @@ public final class Link implements Network.Receiver {
 
     public void ask(LongFunction<ToNode> request, Answer answer) {
         long id = route.nextId();
-        unasked.add(new Question(id, request.apply(id), answer, scheduler.now()));
+        unasked.add(new Question(id, request.apply(id), answer, scheduler.now(), false));
+        proceedWithQuestions();
+    }
+
+    /** The answer overtakes whatever waits in the {@link ProofGate}, and any proof in it is the caller's to get confirmed. */
+    public void askPastTheGate(LongFunction<ToNode> request, Answer answer) {
+        long id = route.nextId();
+        var question = new Question(id, request.apply(id), answer, scheduler.now(), true);
+        // The answers to all open questions may be waiting for this one.
+        open.put(id, question);
+        send(question.request);
+        proceedWithQuestions();
+    }
+
+    private void proceedWithQuestions() {
         if (isClosed) {
             abandonQuestions();
         } else {
@@ -264,7 +286,7 @@ public final class Link implements Network.Receiver {
     private void askMore() {
         while (open.size() < MAX_OPEN_QUESTIONS && !unasked.isEmpty()) {
             Question next = unasked.remove();
-            open.put(next.id, new Question(next.id, next.request, next.answer, scheduler.now()));
+            open.put(next.id, new Question(next.id, next.request, next.answer, scheduler.now(), false));
             send(next.request);
         }
     }
@@ -280,6 +302,20 @@ public final class Link implements Network.Receiver {
             unheardOf.clear();
         }
         trusted.refresh();
+        Question question = message instanceof ToClient.Answer answer ? open.get(answer.id()) : null;
+        if (question != null && question.skipsTheGate) {
+            handle(message, false);
+        } else {
+            gate.offer(message);
+        }
+    }
+
+    boolean answersAQuestion(ToClient message) {
+        return message instanceof ToClient.Answer answer && open.containsKey(answer.id());
+    }
+
+    void handle(ToClient message, boolean isUnconfirmed) {
+        this.isUnconfirmed = isUnconfirmed;
         try {
             if (message instanceof ToClient.StandingIs news) {
                 if (standing == null) {
@@ -324,6 +360,8 @@ public final class Link implements Network.Receiver {
             }
         } catch (InvalidProofException e) {
             fail(e);
+        } finally {
+            this.isUnconfirmed = false;
         }
     }
 

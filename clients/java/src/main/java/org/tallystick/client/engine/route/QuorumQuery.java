@@ -161,7 +161,7 @@ public final class QuorumQuery {
                     boolean counts = !query.isDone
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
-                        if (isCounted(route, answer)) {
+                        if (isCounted(route, answer) && !link.isUnconfirmed()) {
                             query.counted.add(member, true);
                         }
                         if (!isPatient) {

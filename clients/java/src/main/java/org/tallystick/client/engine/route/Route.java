@@ -58,6 +58,7 @@ public final class Route {
     public final MemberSet members;
     public final HedgeDelay delay;
     public final Standbys standbys;
+    public final RosterCheck rosterCheck;
 
     /** The last recovery that its publishers know of. */
     public final KnownRecovery knownRecovery;
@@ -89,6 +90,7 @@ public final class Route {
         this.ranking = ranking;
         this.delay = new HedgeDelay(scheduler);
         this.standbys = new Standbys(scheduler, this);
+        this.rosterCheck = new RosterCheck(scheduler, this);
         this.links = new Link[trusted.roster().members().size()];
         this.search = scheduler.alarm(this::search);
         this.announce = scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));

@@ -2,11 +2,14 @@ package org.tallystick.client.engine.subscribe;
 
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.verify.Cursor;
+import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.governance.Topic;
 
 /** One partition that a subscriber reads: its cursor, and the state of its subscription. */
 final class Assignment {
+    static final int CONFIRMED = Integer.MAX_VALUE;
+
     final Topic topic;
     final Cursor cursor;
     final Fetcher fetcher;
@@ -20,6 +23,12 @@ final class Assignment {
     boolean isRetired;
 
     boolean isForbidden;
+
+    /** Whether its topic is from an unconfirmed governance log. All that it delivers meanwhile is marked. */
+    boolean isTopicUnconfirmed;
+
+    /** The roster's epoch when the cursor last moved, if it did so on a proof that no quorum confirmed. */
+    int unconfirmedInEpoch = CONFIRMED;
     /** Whether it has ended with an error. */
     boolean isStopped;
 
@@ -51,6 +60,10 @@ final class Assignment {
         this.cursor = cursor;
         this.fetcher = fetcher;
         this.resumeAt = start;
+    }
+
+    Message.Source marked(Message.Source source) {
+        return isTopicUnconfirmed ? new Message.Source(source.member(), true) : source;
     }
 
     boolean isActive() {

@@ -82,6 +82,7 @@ final class Fetcher implements RouteUser {
     private @Nullable Link lastLink;
 
     private int windowBytes = MIN_WINDOW_BYTES;
+
     private long grantedAtMicros;
     private long receivedBytes;
     private long receivedAtGrantBytes;
@@ -367,14 +368,26 @@ final class Fetcher implements RouteUser {
             }
         } else if (message instanceof ToClient.Trimmed trimmed && from.equals(link)) {
             Assignment assignment = assignmentIndex.get(trimmed.proof().partition());
-            if (assignment != null && assignment.isSubscribed && assignment.subscriptionId == trimmed.id()) {
+            if (assignment != null
+                    && assignment.isSubscribed
+                    && assignment.subscriptionId == trimmed.id()
+                    && !reopenIfPossiblyForged(assignment)) {
                 forgetSubscription(assignment);
-                skip(assignment, trimmed.proof(), assignment.cursor.height());
+                skip(assignment, trimmed.proof(), assignment.cursor.height(), from.isUnconfirmed());
                 if (holds(assignment)) {
                     add(assignment);
                 }
             }
         }
+    }
+
+    /** P2: what was taken without a quorum is judged again when the client learns of a change of keys. Returns true if it is read anew. */
+    boolean reopenIfPossiblyForged(Assignment assignment) {
+        boolean mayBeForged = assignment.unconfirmedInEpoch < trusted.roster().epoch();
+        if (mayBeForged) {
+            subscriber.reopen(assignment);
+        }
+        return mayBeForged;
     }
 
     private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
@@ -384,11 +397,17 @@ final class Fetcher implements RouteUser {
             subscribe.request();
         }
         Assignment assignment = assignmentIndex.get(range.partition());
-        if (!from.equals(link) || assignment == null || !assignment.isSubscribed) {
+        if (!from.equals(link)
+                || assignment == null
+                || !assignment.isSubscribed
+                || reopenIfPossiblyForged(assignment)) {
             return;
         }
         try {
-            enqueue(assignment, assignment.cursor.onDelivered(range, from.source()), bytes);
+            enqueue(assignment, assignment.cursor.onDelivered(range, assignment.marked(from.source())), bytes);
+            // A confirmed range proves the whole chain before it.
+            assignment.unconfirmedInEpoch =
+                    from.isUnconfirmed() ? trusted.roster().epoch() : Assignment.CONFIRMED;
             catchUp.onDelivered(range, scheduler.now());
         } catch (ClientException diverged) {
             forks.investigate(route, range.first().height(), range);
@@ -408,7 +427,7 @@ final class Fetcher implements RouteUser {
 
     void take(Assignment assignment, VerifiedRange range, int bytes, Message.Source source) {
         try {
-            enqueue(assignment, assignment.cursor.onFetched(range, source), bytes);
+            enqueue(assignment, assignment.cursor.onFetched(range, assignment.marked(source)), bytes);
         } catch (ClientException diverged) {
             recoveryCheck.confirm(assignment, diverged);
         }
@@ -424,9 +443,17 @@ final class Fetcher implements RouteUser {
         }
     }
 
-    void skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+    void skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter, boolean isUnconfirmed)
+            throws InvalidProofException {
         try {
-            assignment.cursor.onTrimmed(proof, askedAfter).ifPresent(gap -> subscriber.enqueue(assignment, gap));
+            assignment
+                    .cursor
+                    .onTrimmed(proof, askedAfter)
+                    .map(gap -> isUnconfirmed || assignment.isTopicUnconfirmed ? gap.markedAsPossiblyStale() : gap)
+                    .ifPresent(gap -> subscriber.enqueue(assignment, gap));
+            if (isUnconfirmed) {
+                assignment.unconfirmedInEpoch = trusted.roster().epoch();
+            }
             if (assignment.cursor.hasUncheckedJump()) {
                 // It reads on once the members have said what the recovery kept, or have failed to.
                 remove(assignment);

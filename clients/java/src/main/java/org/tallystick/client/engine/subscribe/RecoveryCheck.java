@@ -197,6 +197,7 @@ final class RecoveryCheck {
     }
 
     private void look() {
+        List.copyOf(fetcher.assignments().values()).forEach(fetcher::reopenIfPossiblyForged);
         if (!fetcher.assignments().isEmpty()) {
             lookLater();
             route.readableLinks().forEach(this::onHeardFrom);

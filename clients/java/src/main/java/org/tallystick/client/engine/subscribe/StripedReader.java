@@ -231,7 +231,7 @@ final class StripedReader {
                     1 + (3 * answerMicros[link.member] + times * (scheduler.now() - request.atMicros)) / 4;
         } else if (answer instanceof ToClient.Trimmed trimmed) {
             // What is held lies before the trim point, and is dropped with the rest: the gap begins at the assignment.
-            fetcher.skip(reading, trimmed.proof(), request.afterHeight);
+            fetcher.skip(reading, trimmed.proof(), request.afterHeight, false);
             end(0);
         } else {
             giveUpOn(link);

@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -63,6 +64,7 @@ public final class SubscriberEngine {
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
     private final Map<String, Topic> openedTopics = new HashMap<>(2);
     private final Set<TopicPartition> paused = new HashSet<>();
+    private final Set<String> topicsBeingConfirmed = new HashSet<>(0);
 
     /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
     private final Map<String, List<Consumer<Topic>>> awaitingTopic = new HashMap<>();
@@ -168,6 +170,7 @@ public final class SubscriberEngine {
         }
         var name = new TopicPartition(topic.name(), index);
         int partition = topic.partitionId(index);
+        Assignment previous = assignments.get(name);
         retire(name);
         openedTopics.put(topic.name(), topic);
         Fetcher fetcher = fetchersByGroup.computeIfAbsent(
@@ -176,6 +179,14 @@ public final class SubscriberEngine {
         var cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
         var assignment = new Assignment(topic, cursor, fetcher, start);
         assignments.put(name, assignment);
+        if (previous != null && previous.unconfirmedInEpoch != Assignment.CONFIRMED) {
+            assignment.unconfirmedInEpoch = trusted.roster().epoch();
+            cursor.distrustPosition();
+        }
+        if (!topics.isLost(topic) && topics.isUnconfirmed(topic)) {
+            assignment.isTopicUnconfirmed = true;
+            confirmTopic(topic.name());
+        }
         var fixed = new CompletableFuture<Void>();
         if (assignment.cursor.needsLandmark()) {
             findLandmark(assignment, fixed);
@@ -184,6 +195,45 @@ public final class SubscriberEngine {
             fixed.complete(null);
         }
         return fixed;
+    }
+
+    /** Goes back to what the application was last given, and has that proved again. */
+    void reopen(Assignment assignment) {
+        open(assignment.topic, assignment.cursor.name.partition(), assignment.resumeAt, RecoveryCheck::resume);
+    }
+
+    /** P10: looks for the topic until a confirmed log shows whether it is the one that is being read. */
+    private void confirmTopic(String name) {
+        if (!topicsBeingConfirmed.add(name)) {
+            return;
+        }
+        var forged = new ClientException(
+                Failure.BAD_DATA,
+                "The topic '" + name + "' was found while too few members answered, and the"
+                        + " confirmed governance log has another of that name. Discard its messages that were marked as possibly stale, and subscribe again.");
+        topics.find(
+                name, routes.requestDeadline(), found -> judgeTopic(name, forged), error -> judgeTopic(name, error));
+    }
+
+    private void judgeTopic(String name, ClientException ifUnconfirmed) {
+        topicsBeingConfirmed.remove(name);
+        List<Assignment> unconfirmed = assignments.values().stream()
+                .filter(one -> one.isTopicUnconfirmed
+                        && !one.isRetired
+                        && !one.isStopped
+                        && one.topic.name().equals(name))
+                .sorted(Comparator.comparingInt(one -> one.cursor.partition))
+                .toList();
+        for (Assignment assignment : unconfirmed) {
+            if (!topics.isUnconfirmed(assignment.topic)) {
+                assignment.isTopicUnconfirmed = false;
+            } else if (ifUnconfirmed.failure() == Failure.UNAVAILABLE) {
+                confirmTopic(name);
+            } else {
+                openedTopics.remove(name, assignment.topic);
+                stop(assignment, ifUnconfirmed);
+            }
+        }
     }
 
     /**
@@ -212,7 +262,7 @@ public final class SubscriberEngine {
             } else if (voided != null) {
                 stop(assignment, voided);
                 fixed.complete(null);
-            } else if (answers >= (isEarliest ? 1 : quorum) || (trusted.members.isHomeOnly() && !heard.isEmpty())) {
+            } else if (answers >= quorum || ((isEarliest || trusted.members.isHomeOnly()) && !heard.isEmpty())) {
                 Position origin = assignment.cursor.startAtLandmark(end, checkpoint);
                 assignment.resumeAt = origin;
                 activate(assignment, RecoveryCheck::start);
@@ -221,6 +271,7 @@ public final class SubscriberEngine {
                 } else {
                     fixed.complete(null);
                 }
+
             } else {
                 scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(RETRY_MICROS));
             }
@@ -296,7 +347,7 @@ public final class SubscriberEngine {
             assignment.isPaused = false;
             assignment.fetcher.recoveryCheck.resumeWait(assignment, assignment.divergence);
         } else {
-            open(assignment.topic, partition.partition(), assignment.resumeAt, RecoveryCheck::resume);
+            reopen(assignment);
         }
     }
 

@@ -83,6 +83,8 @@ public final class Cursor {
     /** The recovery whose log it has last found to lack what was read or saved. */
     private long divergedInRecovery;
 
+    private boolean mayStartFromAForgery;
+
     /** @throws ClientException if the start is a position that cannot be in this partition */
     public Cursor(TrustedRoster trusted, TopicPartition name, int partition, Start start, KnownRecovery known) {
         this.trusted = trusted;
@@ -347,14 +349,22 @@ public final class Cursor {
         return kept != null && other.height() > 0 && kept.givesUp(certifiedInRecovery, other.height(), other.hash());
     }
 
-    /** True while it has yet to be shown the batch of its saved position, which lies beyond what the last recovery kept. */
+    /** Its position was reached on an unconfirmed proof, so the true log may never grow that long. */
+    public void distrustPosition() {
+        mayStartFromAForgery = true;
+    }
+
+    /** True while it has yet to be shown the batch of its saved position, which may be forged, or lies beyond what the last recovery kept. */
     public boolean mayAwaitALostBatch() {
         KeptHead kept = known.keptOf(partition);
-        return kept != null
-                && head == null
+        return head == null
                 && start instanceof Position position
-                && position.batch().height()
-                        > (kept.line().isEmpty() ? 0 : kept.line().get(0).height());
+                && (mayStartFromAForgery
+                        || (kept != null
+                                && position.batch().height()
+                                        > (kept.line().isEmpty()
+                                                ? 0
+                                                : kept.line().get(0).height())));
     }
 
     /**

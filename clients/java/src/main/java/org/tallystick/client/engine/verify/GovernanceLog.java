@@ -10,12 +10,17 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** The governance log as far as it has been verified, replayed into a catalog. */
 public final class GovernanceLog {
+    private static final int CONFIRMED = Integer.MAX_VALUE;
+
     private final TrustedRoster trusted;
     private final Catalog catalog;
     /** The certificate of the last range, with its anchor only if it rests on that. Any other may be made up. */
     private @Nullable QuorumProof certified;
     /** What group 0's last recovery kept. */
     private @Nullable KeptHead kept;
+
+    /** The roster's epoch when the last range was taken, while that is unconfirmed. */
+    private int unconfirmedInEpoch = CONFIRMED;
 
     public GovernanceLog(TrustedRoster trusted) {
         this.trusted = trusted;
@@ -60,9 +65,27 @@ public final class GovernanceLog {
         return kept == null ? 0 : kept.recovery();
     }
 
-    /** True if a recovery is known to have given up what has been read. A lost batch keeps its certificate. */
+    /** True while its end rests on {@link RetiredKeys}, and no quorum has answered since. Nothing from it may be kept. */
+    public boolean isUnconfirmed() {
+        return unconfirmedInEpoch != CONFIRMED;
+    }
+
+    /** A quorum has answered a question that was put when the log had this height. */
+    public void confirm(long height) {
+        if (height == height() && !mayBeForged()) {
+            unconfirmedInEpoch = CONFIRMED;
+            trusted.learnGroups(catalog.roster());
+        }
+    }
+
+    /** True if the client has learnt of a change of keys since it took an unconfirmed range. */
+    public boolean mayBeForged() {
+        return unconfirmedInEpoch < trusted.roster().epoch();
+    }
+
+    /** True if what has been read may be forged, or a recovery is known to have given it up. A lost batch keeps its certificate. */
     public boolean isGivenUp() {
-        return kept != null && certified != null && kept.givesUp(certified);
+        return mayBeForged() || (kept != null && certified != null && kept.givesUp(certified));
     }
 
     /** Applies a range, if it is certified, is the next one, and is not known to be lost. */
@@ -82,7 +105,10 @@ public final class GovernanceLog {
         trusted.verifier().verifyAfter(catalog.head(), range);
         certified = trusted.verifier().withoutNeedlessAnchor(range);
         range.batches().forEach(catalog::apply);
-        trusted.learnGroups(catalog.roster());
+        unconfirmedInEpoch = trusted.roster().epoch();
+        if (!trusted.retiredKeys.vouchFor(range)) {
+            confirm(height());
+        }
         catalog.placements().learn(range);
     }
 }

@@ -30,11 +30,13 @@ import org.tallystick.ledger.roster.Roster;
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
 public final class TrustedRoster {
     public final MemberSet members;
+    public final RetiredKeys retiredKeys = new RetiredKeys(this);
 
     private final ProofCache proofs;
     private final UnaryOperator<Roster> latest;
     private final Consumer<Roster> onGroupsAdded;
     private final NavigableMap<Integer, Topic> topicsByFirstPartition = new TreeMap<>();
+    private final NavigableMap<Integer, Topic> unconfirmedTopics = new TreeMap<>();
     private final Map<Integer, RecoveryBases> recoveryByGroup = new HashMap<>(0);
     private Roster roster;
     private Verifier verifier;
@@ -96,6 +98,11 @@ public final class TrustedRoster {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
     }
 
+    /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
+    public void learnUnconfirmedHosts(Topic topic) {
+        unconfirmedTopics.put(topic.firstPartition(), topic);
+    }
+
     /**
      * No group passes for a partition whose topic {@link #learnHosts} has not been told of. Otherwise a quorum of any one
      * group could certify messages for it (P10).
@@ -106,7 +113,12 @@ public final class TrustedRoster {
 
     /** -1 if it has not been told of the partition's topic. */
     private int hostOf(int partition) {
-        Map.Entry<Integer, Topic> nearest = topicsByFirstPartition.floorEntry(partition);
+        int confirmed = hostAmong(topicsByFirstPartition, partition);
+        return confirmed >= 0 ? confirmed : hostAmong(unconfirmedTopics, partition);
+    }
+
+    private static int hostAmong(NavigableMap<Integer, Topic> topics, int partition) {
+        Map.Entry<Integer, Topic> nearest = topics.floorEntry(partition);
         if (nearest == null) {
             return -1;
         }
@@ -149,11 +161,13 @@ public final class TrustedRoster {
         return new VerifiedRange(range, viewOf(range));
     }
 
-    /** Such a certificate passes with f + 1 keys in use. To a client that has missed a change, the liars' and that change's are as many. */
+    /** See {@link RetiredKeys} for why that matters. */
     boolean usesAKeyRetiredBy(int epoch, CertifiedHeader proof) throws InvalidProofException {
-        BatchHeader header = proof.header();
-        return header.epoch() < epoch
-                && verifier.verifyQuorum(header.group(), proof.certificate(), header.epoch()) < epoch;
+        return usesAKeyRetiredBy(epoch, proof.header(), proof.certificate());
+    }
+
+    boolean usesAKeyRetiredBy(int epoch, BatchHeader header, QuorumProof certificate) throws InvalidProofException {
+        return header.epoch() < epoch && verifier.verifyQuorum(header.group(), certificate, header.epoch()) < epoch;
     }
 
     /** The view that is proven to cover a verified range. The range is in the log of that view's recovery. */

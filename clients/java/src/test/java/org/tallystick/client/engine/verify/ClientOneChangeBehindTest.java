@@ -4,40 +4,62 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
 
 /**
- * Members 0 and 1 lie, and hold the retired keys of members 2 to 4. The client knows of all but the last change. Those five keys
+ * Members 0 and 1 lie, and hold the retired node and authority keys of members 2 to 4. The client knows of all but the last change. Those five keys
  * sign whatever the scripted members log, so here that stands for a forgery (P1, P2).
  */
 class ClientOneChangeBehindTest {
     private static final int LAST_ROTATED = 4;
+    private static final List<Integer> HONEST = List.of(2, 3, 5, 6);
 
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final ScriptedExchange.App app = exchange.app();
+    private final Map<Integer, PrivateKeys> newKeys = new HashMap<>();
 
     ClientOneChangeBehindTest() {
         retireKeyOf(2);
         retireKeyOf(3);
-        List.of(2, 3, 5, 6).forEach(honest -> exchange.nodes.get(honest).crashes());
         exchange.await(app.engine.topic(ScriptedExchange.TOPIC));
+        HONEST.forEach(honest -> exchange.nodes.get(honest).crashes());
     }
 
     @Test
@@ -75,14 +97,210 @@ class ClientOneChangeBehindTest {
 
     /** It has looked the topic up while it heard only the thieves. */
     @Test
-    @KnownBug("NEW-CLIENT-100")
     void aForgedGovernanceLogIsDroppedOnceTheClientKnowsOfTheLastChange() {
+        ScriptedExchange.App newcomer = exchange.app();
+        exchange.await(newcomer.engine.topic(ScriptedExchange.TOPIC));
         retireKeyOf(LAST_ROTATED);
         exchange.nodes.forEach(node -> node.isDown = false);
         exchange.nodes.subList(2, 7).forEach(honest -> honest.hidesTheLast(Catalog.GOVERNANCE_PARTITION, 2));
         exchange.runFor(60_000);
 
-        assertThat(succeeds(app.engine.topic(ScriptedExchange.TOPIC))).isFalse();
+        assertThat(succeeds(newcomer.engine.topic(ScriptedExchange.TOPIC))).isFalse();
+    }
+
+    @Test
+    void aClientThatCouldReachAnHonestMemberFindsNoForgedTopic() {
+        letASlowHonestMemberBeReached();
+
+        assertThat(succeeds(exchange.app().engine.topic(ScriptedExchange.TOPIC)))
+                .isFalse();
+    }
+
+    @Test
+    void aPublisherSendsNothingToAnUnconfirmedTopic() {
+        exchange.app().engine.newPublisher(PublisherOptions.DEFAULT).send(ScriptedExchange.text("secret"));
+        exchange.runFor(10_000);
+
+        assertThat(exchange.slicesReceived()).isZero();
+    }
+
+    @Test
+    void aSubscriberStopsOnceItsTopicTurnsOutToBeForged() {
+        ScriptedExchange.App newcomer = exchange.app();
+        exchange.write(FIRST_ID, "forged");
+        newcomer.subscriber().seek(FIRST, Start.beginning());
+        exchange.runUntil(() -> !newcomer.messages.isEmpty());
+        exchange.nodes.forEach(node -> node.hidesTheLast(Catalog.GOVERNANCE_PARTITION, 2));
+        letTheHonestTakeOver();
+
+        exchange.runUntil(() -> !newcomer.errors.isEmpty());
+        assertThat(newcomer.messages).extracting(Message::possiblyStale).containsExactly(true);
+        assertThat(newcomer.errors).extracting(ClientException::failure).containsExactly(Failure.NO_SUCH_TOPIC);
+    }
+
+    @Test
+    void oneWhoseTopicTurnsOutToBeTrueReadsOnWithoutAMark() {
+        ScriptedExchange.App newcomer = exchange.app();
+        exchange.write(FIRST_ID, "true");
+        newcomer.subscriber().seek(FIRST, Start.beginning());
+        exchange.runUntil(() -> !newcomer.messages.isEmpty());
+        letTheHonestTakeOver();
+        exchange.runFor(30_000);
+        exchange.write(FIRST_ID, "next");
+        exchange.runFor(1_000);
+
+        assertThat(newcomer.texts()).containsExactly("true", "next");
+        assertThat(newcomer.messages).extracting(Message::possiblyStale).containsExactly(true, false);
+        assertThat(newcomer.errors).isEmpty();
+    }
+
+    /** By that recovery, the whole log would be lost. */
+    @Test
+    void aForgedRecoveryIsNotKept() {
+        exchange.runFor(100);
+        SignedRecovery forged = exchange.log.sign(new RecoveryBases(1, List.of()), 5);
+        for (ScriptedNode thief : exchange.nodes) {
+            thief.says = message -> message instanceof ToClient.RecoveryProof asked
+                    ? new ToClient.RecoveryProof(asked.id(), forged)
+                    : message;
+            thief.sessions.forEach(session -> session.say(new ToClient.StandingIs(Standing.CURRENT, 1)));
+        }
+        succeeds(app.engine.queries().span(FIRST));
+        exchange.nodes.forEach(node -> node.says = message -> message);
+        letTheHonestTakeOver();
+        exchange.write(FIRST_ID, "kept");
+
+        assertThat(exchange.await(app.engine.queries().span(FIRST)).end().nextOffset())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aSingleQueryGivesNoReceiptOnTheThievesWord() {
+        exchange.write(FIRST_ID, "forged");
+
+        var outcome = app.engine
+                .queries()
+                .receiptAt(FIRST, 0)
+                .handle((receipt, error) -> Optional.ofNullable(error).map(Throwable::getCause));
+        assertThat(exchange.await(outcome))
+                .get()
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        error -> assertThat(error.failure()).isEqualTo(Failure.UNAVAILABLE));
+    }
+
+    @Test
+    void aTrueReceiptWithRetiredKeysIsGivenOnceAQuorumHasAnswered() {
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.write(FIRST_ID, "true");
+
+        assertThat(exchange.await(app.engine.queries().receiptAt(FIRST, 0))).isPresent();
+    }
+
+    @Test
+    void aRunningSubscriberMarksWhatOnlyTheThievesShowIt() {
+        startReadingWithAQuorum();
+        exchange.write(FIRST_ID, "forged");
+        exchange.runFor(10_000);
+
+        assertThat(app.messages).extracting(Message::possiblyStale).containsExactly(false, true);
+    }
+
+    @Test
+    void aRunningSubscriberThatCouldReachAnHonestMemberDeliversNoForgery() {
+        startReadingWithAQuorum();
+        letASlowHonestMemberBeReached();
+        exchange.write(FIRST_ID, "forged");
+        exchange.runFor(10_000);
+
+        assertThat(app.texts()).containsExactly("true");
+    }
+
+    /** The true log is shorter than the forged one, as long, or longer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aSubscriberThatHasTakenAForgeryIsToldOnceItKnowsOfTheLastChange(int trueBatches) {
+        startReadingWithAQuorum();
+        exchange.write(FIRST_ID, "forged");
+        exchange.runUntil(() -> app.messages.size() == 2);
+        exchange.log.of(FIRST_ID).remove(1);
+        letTheHonestTakeOver();
+        IntStream.range(0, trueBatches).forEach(any -> exchange.write(FIRST_ID, "other"));
+
+        exchange.runUntil(() -> !app.errors.isEmpty());
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+        assertThat(app.reasons()).noneMatch(reason -> reason.endsWith("LYING"));
+    }
+
+    @Test
+    void aGapOnTheThievesWordIsMarked() {
+        exchange.write(FIRST_ID, "hidden");
+        exchange.trimEverything(FIRST_ID);
+        app.subscriber().seek(FIRST, Start.Landmark.EARLIEST);
+
+        exchange.runUntil(() -> !app.gaps.isEmpty());
+        assertThat(app.gaps).extracting(Gap::possiblyStale).containsExactly(true);
+    }
+
+    @Test
+    void proofsWithKeysInUseNeedNoOtherMember() {
+        exchange.log.signWith(exchange.latestRoster, newKeys);
+        exchange.write(FIRST_ID, "true");
+
+        assertThat(succeeds(exchange.app()
+                        .engine
+                        .newPublisher(PublisherOptions.DEFAULT)
+                        .send(ScriptedExchange.text("payment"))))
+                .isTrue();
+        assertThat(exchange.await(app.engine.queries().receiptAt(FIRST, 0))).isPresent();
+    }
+
+    /** A new kind of message with a proof must be added to {@link RetiredKeys#vouchFor}, and then here. */
+    @Test
+    void theGateKnowsEveryMessageThatCarriesAProof() {
+        assertThat(Stream.of(ToClient.class.getDeclaredClasses())
+                        .filter(type -> holdsAProof(type, new HashSet<>()))
+                        .map(Class::getSimpleName))
+                .containsExactlyInAnyOrder(
+                        "Deliver",
+                        "Fetched",
+                        "Trimmed",
+                        "HeadProof",
+                        "LatestCheckpoint",
+                        "Latest",
+                        "FinalSequence",
+                        "RecoveryProof",
+                        "Logged",
+                        "SliceTrimmed");
+    }
+
+    private static boolean holdsAProof(Type type, Set<Type> seen) {
+        if (type instanceof ParameterizedType list) {
+            return Stream.of(list.getActualTypeArguments()).anyMatch(item -> holdsAProof(item, seen));
+        }
+        return type.equals(QuorumProof.class)
+                || type.equals(SignedRecovery.class)
+                || (type instanceof Class<?> own
+                        && own.getName().startsWith("org.tallystick")
+                        && seen.add(own)
+                        && Stream.of(own.getDeclaredFields())
+                                .anyMatch(field -> holdsAProof(field.getGenericType(), seen)));
+    }
+
+    private void startReadingWithAQuorum() {
+        exchange.runFor(100);
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.write(FIRST_ID, "true");
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runUntil(() -> !app.messages.isEmpty());
+        HONEST.forEach(honest -> exchange.nodes.get(honest).crashes());
+    }
+
+    private void letTheHonestTakeOver() {
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        retireKeyOf(LAST_ROTATED);
+        exchange.log.signWith(exchange.latestRoster, newKeys);
+        exchange.nodes.subList(2, 7).forEach(node -> node.isDown = false);
     }
 
     private List<Message> readAForgery() {
@@ -118,12 +336,12 @@ class ClientOneChangeBehindTest {
     private void retireKeyOf(int member) {
         Roster roster = exchange.latestRoster;
         NodeEntry old = roster.group(0).node(member);
-        var next = new NodeEntry(
-                PrivateKeys.generate(new SplittableRandom(member)).publicKeys(),
-                old.peerAddress(),
-                old.clientAddress());
-        var change = new SeatChange(
-                roster.epoch() + 1, member, roster.members().get(member), true, List.of(new SeatChange.Node(0, next)));
+        var random = new SplittableRandom(100 + member);
+        newKeys.put(member, PrivateKeys.generate(random));
+        var holder = new Member(
+                roster.memberName(member), SigningKey.generate(random).verifyingKey());
+        var next = new NodeEntry(newKeys.get(member).publicKeys(), old.peerAddress(), old.clientAddress());
+        var change = new SeatChange(roster.epoch() + 1, member, holder, true, List.of(new SeatChange.Node(0, next)));
         // Receipts carry the proof, and nothing here checks it.
         CertifiedRange any = exchange.log.of(Catalog.GOVERNANCE_PARTITION).get(0);
         var proof = new EpochProof(change.epoch(), any.first(), any.certificate());
