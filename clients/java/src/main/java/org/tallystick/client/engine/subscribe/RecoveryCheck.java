@@ -147,6 +147,7 @@ final class RecoveryCheck {
         if (assignment.cursor.dropLostCheckpoints()) {
             fetcher.remove(assignment);
             endWait(assignment);
+            assignment.isStartChecked = false;
         }
         Divergence divergence = assignment.divergence;
         if (divergence == null) {
@@ -196,6 +197,7 @@ final class RecoveryCheck {
     }
 
     private void look() {
+        List.copyOf(fetcher.assignments().values()).forEach(fetcher::reopenIfPossiblyForged);
         if (!fetcher.assignments().isEmpty()) {
             lookLater();
             route.readableLinks().forEach(this::onHeardFrom);

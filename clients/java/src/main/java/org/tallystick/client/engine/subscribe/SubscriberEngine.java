@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,11 +58,13 @@ public final class SubscriberEngine {
     private final Routes routes;
     private final TopicDirectory topics;
     private final ForkReporter forks;
+    private final Function<Position, CompletableFuture<Position>> withLastMessages;
     private final MessageHandler handler;
     private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
     private final Map<String, Topic> openedTopics = new HashMap<>(2);
     private final Set<TopicPartition> paused = new HashSet<>();
+    private final Set<String> topicsBeingConfirmed = new HashSet<>(0);
 
     /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
     private final Map<String, List<Consumer<Topic>>> awaitingTopic = new HashMap<>();
@@ -79,6 +82,7 @@ public final class SubscriberEngine {
             Routes routes,
             TopicDirectory topics,
             ForkReporter forks,
+            Function<Position, CompletableFuture<Position>> withLastMessages,
             MessageHandler handler,
             Consumer<SubscriberEngine> onClosed) {
         this.scheduler = scheduler;
@@ -86,6 +90,7 @@ public final class SubscriberEngine {
         this.routes = routes;
         this.topics = topics;
         this.forks = forks;
+        this.withLastMessages = withLastMessages;
         this.handler = handler;
         this.drain = scheduler.deferred(this::drain);
         this.onClosed = onClosed;
@@ -165,6 +170,7 @@ public final class SubscriberEngine {
         }
         var name = new TopicPartition(topic.name(), index);
         int partition = topic.partitionId(index);
+        Assignment previous = assignments.get(name);
         retire(name);
         openedTopics.put(topic.name(), topic);
         Fetcher fetcher = fetchersByGroup.computeIfAbsent(
@@ -173,13 +179,61 @@ public final class SubscriberEngine {
         var cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
         var assignment = new Assignment(topic, cursor, fetcher, start);
         assignments.put(name, assignment);
+        if (previous != null && previous.unconfirmedInEpoch != Assignment.CONFIRMED) {
+            assignment.unconfirmedInEpoch = trusted.roster().epoch();
+            cursor.distrustPosition();
+        }
+        if (!topics.isLost(topic) && topics.isUnconfirmed(topic)) {
+            assignment.isTopicUnconfirmed = true;
+            confirmTopic(topic.name());
+        }
         var fixed = new CompletableFuture<Void>();
         if (assignment.cursor.needsLandmark()) {
             findLandmark(assignment, fixed);
         } else {
-            activate(assignment, fixed, begin);
+            activate(assignment, begin);
+            fixed.complete(null);
         }
         return fixed;
+    }
+
+    /** Goes back to what the application was last given, and has that proved again. */
+    void reopen(Assignment assignment) {
+        open(assignment.topic, assignment.cursor.name.partition(), assignment.resumeAt, RecoveryCheck::resume);
+    }
+
+    /** P10: looks for the topic until a confirmed log shows whether it is the one that is being read. */
+    private void confirmTopic(String name) {
+        if (!topicsBeingConfirmed.add(name)) {
+            return;
+        }
+        var forged = new ClientException(
+                Failure.BAD_DATA,
+                "The topic '" + name + "' was found while too few members answered, and the"
+                        + " confirmed governance log has another of that name. Discard its messages that were marked as possibly stale, and subscribe again.");
+        topics.find(
+                name, routes.requestDeadline(), found -> judgeTopic(name, forged), error -> judgeTopic(name, error));
+    }
+
+    private void judgeTopic(String name, ClientException ifUnconfirmed) {
+        topicsBeingConfirmed.remove(name);
+        List<Assignment> unconfirmed = assignments.values().stream()
+                .filter(one -> one.isTopicUnconfirmed
+                        && !one.isRetired
+                        && !one.isStopped
+                        && one.topic.name().equals(name))
+                .sorted(Comparator.comparingInt(one -> one.cursor.partition))
+                .toList();
+        for (Assignment assignment : unconfirmed) {
+            if (!topics.isUnconfirmed(assignment.topic)) {
+                assignment.isTopicUnconfirmed = false;
+            } else if (ifUnconfirmed.failure() == Failure.UNAVAILABLE) {
+                confirmTopic(name);
+            } else {
+                openedTopics.remove(name, assignment.topic);
+                stop(assignment, ifUnconfirmed);
+            }
+        }
     }
 
     /**
@@ -208,9 +262,16 @@ public final class SubscriberEngine {
             } else if (voided != null) {
                 stop(assignment, voided);
                 fixed.complete(null);
-            } else if (answers >= (isEarliest ? 1 : quorum) || (trusted.members.isHomeOnly() && !heard.isEmpty())) {
-                assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
-                activate(assignment, fixed, RecoveryCheck::start);
+            } else if (answers >= quorum || ((isEarliest || trusted.members.isHomeOnly()) && !heard.isEmpty())) {
+                Position origin = assignment.cursor.startAtLandmark(end, checkpoint);
+                assignment.resumeAt = origin;
+                activate(assignment, RecoveryCheck::start);
+                if (isEnd ? end.isCheckpoint() : !isEarliest && origin.batch().height() > 0) {
+                    findLastMessages(assignment, origin, () -> fixed.complete(null));
+                } else {
+                    fixed.complete(null);
+                }
+
             } else {
                 scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(RETRY_MICROS));
             }
@@ -222,11 +283,20 @@ public final class SubscriberEngine {
         }
     }
 
-    private void activate(
-            Assignment assignment, CompletableFuture<Void> fixed, BiConsumer<RecoveryCheck, Assignment> begin) {
+    /** For a cursor that has begun at a checkpoint. It reads on meanwhile. */
+    void findLastMessages(Assignment assignment, Position checkpoint, Runnable whenDone) {
+        withLastMessages.apply(checkpoint).thenAccept(found -> {
+            assignment.cursor.onLastMessages(found);
+            if (checkpoint.equals(assignment.resumeAt)) {
+                assignment.resumeAt = found;
+            }
+            whenDone.run();
+        });
+    }
+
+    private void activate(Assignment assignment, BiConsumer<RecoveryCheck, Assignment> begin) {
         assignment.isPaused = paused.contains(assignment.cursor.name);
         begin.accept(assignment.fetcher.recoveryCheck, assignment);
-        fixed.complete(null);
     }
 
     /** Where each partition that was sought to a position or a landmark began. */
@@ -277,7 +347,7 @@ public final class SubscriberEngine {
             assignment.isPaused = false;
             assignment.fetcher.recoveryCheck.resumeWait(assignment, assignment.divergence);
         } else {
-            open(assignment.topic, partition.partition(), assignment.resumeAt, RecoveryCheck::resume);
+            reopen(assignment);
         }
     }
 
