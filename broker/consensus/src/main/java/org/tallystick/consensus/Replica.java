@@ -485,7 +485,7 @@ public final class Replica {
         locks.tick();
         uncertifiedBytes.tick(clock.now);
         if (isHeartbeatDue || heartbeats.hasNews()) {
-            heartbeats.send();
+            heartbeats.send(isHeartbeatDue);
         }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();

@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.consensus.message.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -94,6 +95,10 @@ class ForgottenPlacementTest {
             journal.add(new JournalRecord.Counter(counter));
             exchange.start(GROUP, reporter, journal);
         }
+        // The liar does not renew that view, as its replica would.
+        MemoryExchange.Network before = exchange.network;
+        exchange.network = (from, to, message) -> before.carries(from, to, message)
+                && !(from.member == LYING_LEADER && message instanceof Envelope && prepared.isEmpty());
         exchange.runFor(3 * SECOND);
         long firstView = LeaderSchedule.firstViewOf(bases.number(), MEMBERS);
         assertThat(victim().replica.viewOf(NEW_PARTITION)).isEqualTo(firstView);

@@ -64,7 +64,7 @@ class MissedViewTest {
             group.runFor(MILLISECOND);
         }
 
-        assertThat(sent).filteredOn(ViewQuery.class::isInstance).as("one to each peer").hasSize(MEMBERS - 1);
+        assertThat(sent).filteredOn(ViewQuery.class::isInstance).as("one to each peer in view 0, and in view 1").hasSize(2 * (MEMBERS - 1));
         assertThat(timeToPublishWithTwoDown()).isLessThan(PROMPT_MICROS);
     }
 

@@ -33,6 +33,7 @@ public final class Heartbeats {
     private boolean saidFit;
     private long saidAccused;
     private long saidMissed;
+    private long saidStrainMicros;
 
     public Heartbeats(
             Environment env,
@@ -74,7 +75,8 @@ public final class Heartbeats {
         peers.others().forEach(peer -> peer.wantsSurvey |= peer.heartbeatNumber > 0);
     }
 
-    public void send() {
+    /** @param isDue false for one that only brings news */
+    public void send(boolean isDue) {
         if (core.recovery().isHalted()) {
             return;
         }
@@ -84,6 +86,8 @@ public final class Heartbeats {
         saidAccused = accused;
         saidMissed = peers.beats.missed();
         peers.beats.onHeartbeatSent();
+        // A beat often follows a sync at once, when the strain is at its lowest.
+        saidStrainMicros = Math.max(strain.micros(), isDue ? 0 : saidStrainMicros);
         number++;
         var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
         core.onSendingHeartbeat(number);
@@ -103,7 +107,7 @@ public final class Heartbeats {
                     accused,
                     saidMissed,
                     peers.isLeaving,
-                    strain.micros(),
+                    saidStrainMicros,
                     queueMicros,
                     env.now(),
                     env.now() + peer.clockOffsetMicros,

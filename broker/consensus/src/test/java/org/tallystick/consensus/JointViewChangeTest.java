@@ -1,0 +1,247 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.LeaderSchedule;
+
+/** Views that start from the certified head, many at a time and with no new view message. The times are simulated. */
+class JointViewChangeTest {
+    private static final long MILLISECOND = 1_000;
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int PARTITION = 2;
+    private static final int LEADER = leaderOf(0);
+    private static final int NEXT = leaderOf(1);
+    private static final int ACCOMPLICE = leaderOf(2);
+    private static final int WITNESS = leaderOf(3);
+    private static final int HOME = leaderOf(4);
+    private static final List<Integer> BEHIND = List.of(leaderOf(5), leaderOf(6));
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host home = group.hosts.get(HOME);
+    private final List<PeerMessage> sent = new ArrayList<>();
+    private long sequence;
+
+    @Test
+    void twoFrozenLeadersLoseThousandsOfPartitionsAtOnceAndNoLockIsShown() {
+        group.createPartitions(6_000);
+        trade(SECOND);
+        group.hosts.forEach(host -> host.sends = sent::add);
+
+        group.hosts.get(LEADER).isUp = false;
+        group.hosts.get(NEXT).isUp = false;
+        trade(130 * MILLISECOND);
+
+        assertThat(home.replica.status().ledBy().get(LEADER)).isZero();
+        assertThat(home.replica.status().ledBy().get(NEXT)).isZero();
+        assertThat(timeToPublish(PARTITION)).isLessThan(20 * MILLISECOND);
+        assertThat(sent).noneMatch(NewViews.class::isInstance);
+        assertThat(statementsIn(sent)).noneMatch(Statement.ViewChange.class::isInstance);
+    }
+
+    @Test
+    void afterAPowerCutEveryViewIsRenewedBeforeAnyWorkComes() {
+        group.createPartitions(700);
+        group.runFor(SECOND);
+        IntStream.range(0, MEMBERS).forEach(member -> group.restartInView(member, PARTITION, 0, null));
+
+        group.runFor(400 * MILLISECOND);
+
+        assertThat(group.hosts.get(HOME).replica.views().values()).hasSize(701).containsOnly((long) MEMBERS);
+    }
+
+    @Test
+    void aMemberThatReturnsIsToldOfTheViewsThatHaveNoCertificate() {
+        group.createPartitions(700);
+        group.runFor(SECOND);
+        group.hosts.get(LEADER).isUp = false;
+        group.runFor(2 * SECOND);
+
+        group.restartInView(LEADER, PARTITION, 0, null);
+        group.runFor(400 * MILLISECOND);
+
+        assertThat(group.hosts.get(LEADER).replica.status().ledBy().get(LEADER)).isZero();
+    }
+
+    @Test
+    void twoLiarsAndOneMemberThatHasLostSomeMessagesDeposeNobody() {
+        group.createPartitions(MEMBERS);
+        for (int liar : List.of(NEXT, ACCOMPLICE)) {
+            MemoryGroup.Host host = group.hosts.get(liar);
+            host.reaches = (to, message) -> {
+                host.deliver(to, message instanceof Heartbeat beat ? missingTheLeader(beat) : message);
+                return false;
+            };
+        }
+        trade(SECOND);
+        home.sends = sent::add;
+
+        group.hosts.get(LEADER).reaches = (to, _) -> to != HOME;
+        trade(160 * MILLISECOND);
+        group.hosts.get(LEADER).reaches = (_, _) -> true;
+        trade(SECOND);
+
+        assertThat(sent).anyMatch(it -> it instanceof Heartbeat beat && beat.opinion().missed() == 1 << LEADER);
+        assertThat(statementsIn(sent)).noneMatch(Statement.AskView.class::isInstance);
+    }
+
+    @Test
+    void aSlowSyncIsNoSilence() {
+        group.createPartitions(MEMBERS);
+        trade(SECOND);
+        home.sends = sent::add;
+
+        group.hosts.get(LEADER).syncMicros = 140 * MILLISECOND;
+        trade(2 * SECOND);
+
+        assertThat(sent).noneMatch(it -> it instanceof Heartbeat beat && beat.opinion().missed() != 0);
+    }
+
+    @Test
+    void whereManyMembersPauseAPauseIsAllowedFor() {
+        group.createPartitions(MEMBERS);
+        trade(SECOND);
+        for (int member : List.of(NEXT, ACCOMPLICE, WITNESS, BEHIND.getFirst(), BEHIND.getLast())) {
+            group.hosts.get(member).holdsBackUntil = group.now + 75 * MILLISECOND;
+            trade(100 * MILLISECOND);
+        }
+
+        group.hosts.get(LEADER).holdsBackUntil = group.now + 115 * MILLISECOND;
+        trade(SECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    /**
+     * The two liars and three honest members commit a batch, and nobody certifies it. Then two members that know nothing of it hear the
+     * liars and each other state no lock, and of the others only one. Their votes and that one's would give a rival a quorum (P1).
+     */
+    @Test
+    void nobodyStartsFromItsHeadBelowACommit() {
+        group.createPartitions(MEMBERS);
+        List<Integer> liars = List.of(NEXT, ACCOMPLICE);
+        group.hosts.forEach(host ->
+                host.reaches = (to, message) -> message instanceof Heartbeat || !(BEHIND.contains(to) || has(message, Phase.COMMIT)));
+        group.submit(HOME, 0, 0, List.of(PARTITION), new byte[1]);
+        group.runFor(20 * MILLISECOND);
+        var prepared = new ArrayList<JournalRecord>();
+        for (MemoryGroup.Host host : group.hosts) {
+            int member = group.hosts.indexOf(host);
+            host.onSynced = records -> prepared.addAll(liars.contains(member) ? List.of() : records);
+            host.reaches = (_, message) -> message instanceof Heartbeat || (message instanceof Envelope && !liars.contains(member));
+        }
+
+        for (int member : List.of(NEXT, ACCOMPLICE, LEADER)) {
+            tellAll(member, new Statement.AskView(PARTITION, 1, true));
+        }
+        liars.forEach(liar -> tellAll(liar, new Statement.LockHeight(PARTITION, 1, 0)));
+        group.runFor(20 * MILLISECOND);
+        Submission slice = group.firstSlices(NEXT, PARTITION, IntStream.of(1), new byte[1]).getFirst();
+        Batch rival = Batch.after(
+                ChainHead.genesis(group.roster.exchange(), PARTITION), 0, 0, group.wallMillis(), 2, List.of(slice.slice()));
+        var proposal = new Proposal(List.of(new Proposal.Entry(1, rival, List.of(slice.authenticator()))));
+        group.hosts.get(NEXT).peers().forEach(to -> group.hosts.get(NEXT).deliver(to, proposal));
+        group.runFor(20 * MILLISECOND);
+
+        assertThat(group.hosts).allMatch(host -> host.replica.viewOf(PARTITION) == 1);
+        assertThat(prepared).doesNotContain(new JournalRecord.Prepared(Leaf.of(1, rival)));
+    }
+
+    /** Only the next leader has the lock. The others have started from their heads by the time that it shows them a higher base. */
+    @Test
+    void aFollowerGivesUpItsHeadForItsLeadersBase() {
+        group.createPartitions(MEMBERS);
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to == NEXT || !has(message, Phase.PREPARE));
+        group.submit(LEADER, 0, 0, List.of(PARTITION), new byte[1]);
+        group.runFor(20 * MILLISECOND);
+        group.hosts.forEach(host -> host.reaches = (_, message) -> sent.add(message));
+
+        group.hosts.get(LEADER).isUp = false;
+
+        assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(400 * MILLISECOND);
+        assertThat(home.replica.viewOf(PARTITION)).isOne();
+        assertThat(sent).anyMatch(NewViews.class::isInstance);
+    }
+
+    /**
+     * The liars state their heights to each new leader alone, and never vote. One honest member's heights reach nobody but that leader,
+     * as if it had a lock that the others lack. So only the leader can start from its head (P8).
+     */
+    @Test
+    void liarsCannotSpoilEveryStart() {
+        group.createPartitions(MEMBERS);
+        for (MemoryGroup.Host host : group.hosts) {
+            int member = group.hosts.indexOf(host);
+            host.reaches = (to, message) -> {
+                if (!(message instanceof Envelope envelope)) {
+                    return member != LEADER || !(message instanceof Proposal);
+                }
+                boolean isLiar = member == LEADER || member == ACCOMPLICE;
+                List<Statement> kept = envelope.statements().stream()
+                        .filter(said -> said instanceof Statement.LockHeight lock
+                                ? !(isLiar || BEHIND.contains(member)) || to == leaderOf(lock.view())
+                                : !isLiar || said instanceof Statement.Progress)
+                        .toList();
+                host.deliver(to, Envelope.sign(group.roster, 0, member, group.signingKeyOf(member), kept));
+                return false;
+            };
+        }
+
+        assertThat(timeToPublish(PARTITION)).isBetween(SECOND, 10 * SECOND);
+    }
+
+    /** Writes to one partition of a leader that stays, every 5 ms. */
+    private void trade(long micros) {
+        for (long end = group.now + micros; group.now < end; group.runFor(5 * MILLISECOND)) {
+            group.submit(HOME, 0, sequence++, List.of(HOME == 0 ? MEMBERS : HOME), new byte[1]);
+        }
+    }
+
+    private long timeToPublish(int partition) {
+        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
+        return group.runUntil(() -> home.height(partition) == 1);
+    }
+
+    private void tellAll(int member, Statement statement) {
+        MemoryGroup.Host host = group.hosts.get(member);
+        Envelope envelope = Envelope.sign(group.roster, 0, member, group.signingKeyOf(member), List.of(statement));
+        host.peers().forEach(to -> host.deliver(to, envelope));
+    }
+
+    private static boolean has(PeerMessage message, Phase phase) {
+        return statementsIn(List.of(message)).anyMatch(said -> said instanceof Statement.Vote vote && vote.phase() == phase);
+    }
+
+    private static Stream<Statement> statementsIn(List<PeerMessage> messages) {
+        return messages.stream()
+                .flatMap(message -> message instanceof Envelope envelope ? envelope.statements().stream() : Stream.empty());
+    }
+
+    private static Heartbeat missingTheLeader(Heartbeat beat) {
+        Heartbeat.Opinion said = beat.opinion();
+        var lie = new Heartbeat.Opinion(
+                0, 1 << LEADER, false, 0, 0, said.clockMicros(), said.echoMicros(), said.heard(), said.fitness(), said.storedStart());
+        return new Heartbeat(beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), lie, beat.heights());
+    }
+
+    private static int leaderOf(long view) {
+        return LeaderSchedule.leader(PARTITION, view, MEMBERS);
+    }
+}
