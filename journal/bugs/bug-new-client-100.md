@@ -16,6 +16,9 @@ One of those is honest, and tells of the change first. The proof is then verifie
 The governance log does not wait in the gate, because its end has keys in use soon after every change, and the hash chain then proves the rest. Otherwise every start of a client would need a quorum for ever after the first change.
 Acknowledgements stay with `ProofScreen`, which spares the slices that were under way at the change.
 
+**What a second reading found.** A true trim point after a forged range let the next range pass for its confirmation, so such a jump now ends in an error once the roster grows.
+A forged topic could escape its mark by taking a lost topic's partition IDs, or displace a true topic whose IDs it claimed. And three callers kept values from a catalog that was marked as possibly stale. They now use `Governance.readProven`.
+
 **What else was weighed.**
 
 - A quorum's answer could have counted for some seconds. That is a lease, and a change may be completed within it.

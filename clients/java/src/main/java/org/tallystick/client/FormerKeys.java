@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.log.RowKey;
@@ -35,9 +34,7 @@ final class FormerKeys {
     static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, TallyClient client) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
-                : client.governance()
-                        .read(catalog -> revokedAmong(keys, client.app(), catalog))
-                        .thenApply(QueryResult::value);
+                : client.governance().readProven(catalog -> revokedAmong(keys, client.app(), catalog));
     }
 
     private static Set<Long> revokedAmong(Set<Long> keys, AppId app, Catalog catalog) {

@@ -106,6 +106,14 @@ public final class Governance {
                         .thenApply(behind -> new QueryResult<>(behind, read.possiblyStale()))));
     }
 
+    /**
+     * Like {@link #read}, for a value that will be kept or acted on. Without a quorum it may be out of date too, but it never rests on
+     * retired keys alone.
+     */
+    public <T> CompletableFuture<T> readProven(Function<Catalog, T> reader) {
+        return client.call(() -> driver.engine.admin().read(reader, false).thenApply(QueryResult::value));
+    }
+
     private DecisionSpread spread() {
         return driver.engine.admin().decisionSpread();
     }

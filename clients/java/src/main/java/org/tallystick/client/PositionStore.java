@@ -197,8 +197,8 @@ public final class PositionStore implements AutoCloseable {
     private CompletableFuture<StoredTable> renew(StoredTable last, GroupTable table) {
         // Nothing waits for this, as the governance log may be in a group that is down.
         client.governance()
-                .read(catalog -> catalog.everCreated(register.topic()))
-                .thenAccept(topic -> topic.value().ifPresent(this::follow));
+                .readProven(catalog -> catalog.everCreated(register.topic()))
+                .thenAccept(topic -> topic.ifPresent(this::follow));
         return write(last, TableLayers.NONE, table);
     }
 

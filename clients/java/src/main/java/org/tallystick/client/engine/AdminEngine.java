@@ -77,12 +77,20 @@ public final class AdminEngine {
 
     /** The catalog must not be kept, as it goes on changing on the client's thread. */
     public <T> CompletableFuture<QueryResult<T>> read(Function<Catalog, T> reader) {
+        return read(reader, true);
+    }
+
+    /** @param takesUnconfirmed whether a log that may be forged will do, marked as possibly stale, if no quorum answers */
+    public <T> CompletableFuture<QueryResult<T>> read(Function<Catalog, T> reader, boolean takesUnconfirmed) {
         var read = new CompletableFuture<QueryResult<Catalog>>();
         CompletableFuture<QueryResult<T>> result =
                 read.thenApply(found -> new QueryResult<>(reader.apply(found.value()), found.possiblyStale()));
-        governance.readAll(
+        governance.await(
+                catalog -> false,
                 Assurance.BEST_EFFORT,
+                routes.requestDeadline(),
                 (catalog, isConfirmed) -> read.complete(new QueryResult<>(catalog, !isConfirmed)),
+                takesUnconfirmed ? catalog -> read.complete(new QueryResult<>(catalog, true)) : null,
                 result::completeExceptionally);
         return result;
     }
@@ -179,9 +187,12 @@ public final class AdminEngine {
 
     CompletableFuture<TopicList> list() {
         var result = new CompletableFuture<TopicList>();
-        governance.readAll(
+        governance.await(
+                catalog -> false,
                 Assurance.BEST_EFFORT,
+                routes.requestDeadline(),
                 (catalog, isConfirmed) -> result.complete(new TopicList(catalog.topics(), !isConfirmed)),
+                catalog -> result.complete(new TopicList(catalog.topics(), true)),
                 result::completeExceptionally);
         return result;
     }

@@ -82,10 +82,15 @@ public final class ScriptedExchange {
     private long eventsMade;
 
     public ScriptedExchange() {
+        this(TOPIC);
+    }
+
+    /** With the same keys, and another name for its topic. */
+    public ScriptedExchange(String topic) {
         for (int member = 0; member < CertifiedLog.MEMBERS; member++) {
             nodes.add(new ScriptedNode(this));
         }
-        createTopic(TOPIC, 2);
+        createTopic(topic, 2);
     }
 
     /** A process with one client. */

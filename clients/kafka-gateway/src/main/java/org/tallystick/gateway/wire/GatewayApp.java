@@ -173,7 +173,7 @@ public final class GatewayApp {
         if (refreshing.isDone()) {
             refreshedAtNanos = System.nanoTime();
             refreshing = client.governance()
-                    .read(catalog -> {
+                    .readProven(catalog -> {
                         latest.replaceAll(
                                 (topic, known) -> catalog.everCreated(topic).orElse(known));
                         return latest.size();

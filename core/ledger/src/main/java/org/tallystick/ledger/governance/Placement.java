@@ -29,7 +29,7 @@ public record Placement(String topic, int firstIndex, int firstPartition, int pa
                 "a placement's numbers are out of range");
     }
 
-    static Placement of(Topic created) {
+    public static Placement of(Topic created) {
         return new Placement(created.name(), 0, created.firstPartition(), created.partitionCount(), created.groups());
     }
 

@@ -65,8 +65,9 @@ public final class GovernanceReader implements RouteUser {
         boolean wereAllAsked;
         boolean isConfirmed;
 
-        /** Whether it makes do with an unconfirmed log, once no quorum has answered about that. */
-        boolean takesUnconfirmed;
+        /** Null unless it makes do with an unconfirmed log, once no quorum has answered about that. */
+        @Nullable
+        Consumer<Catalog> ifUnconfirmed;
 
         boolean heardNoQuorum;
 
@@ -172,19 +173,19 @@ public final class GovernanceReader implements RouteUser {
             long deadlineMicros,
             Outcome outcome,
             Consumer<ClientException> onFailure) {
-        await(goal, assurance, deadlineMicros, assurance == Assurance.BEST_EFFORT, outcome, onFailure);
+        await(goal, assurance, deadlineMicros, outcome, null, onFailure);
     }
 
-    /** @param takesUnconfirmed whether the goal may be met by a log that {@link #isUnconfirmed}, if no quorum answers (P5) */
-    void await(
+    /** @param ifUnconfirmed is called instead if no quorum answers, and the log {@link GovernanceLog#isUnconfirmed} (P5). Null waits on */
+    public void await(
             Predicate<Catalog> goal,
             Assurance assurance,
             long deadlineMicros,
-            boolean takesUnconfirmed,
             Outcome outcome,
+            @Nullable Consumer<Catalog> ifUnconfirmed,
             Consumer<ClientException> onFailure) {
         var wait = new Wait(goal, assurance, deadlineMicros, outcome, onFailure);
-        wait.takesUnconfirmed = takesUnconfirmed;
+        wait.ifUnconfirmed = ifUnconfirmed;
         waits.add(wait);
         if (!isOnRoute) {
             isOnRoute = true;
@@ -324,10 +325,6 @@ public final class GovernanceReader implements RouteUser {
         });
     }
 
-    boolean isUnconfirmed() {
-        return log.isUnconfirmed();
-    }
-
     private void suspect(Reason reason, long height) {
         if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
             route.delay.backOffTo(2 * route.delay.patienceMicros());
@@ -346,9 +343,13 @@ public final class GovernanceReader implements RouteUser {
         boolean isSound = !log.isUnconfirmed();
         boolean isOver = (isAtRest && wait.goal.test(log.catalog()))
                 || (isCaughtUp && isAssured && (isSound || wait.assurance == Assurance.BEST_EFFORT));
-        if (isOver && (isSound || (wait.takesUnconfirmed && wait.heardNoQuorum))) {
-            Catalog seen = log.catalog();
-            scheduler.later(() -> wait.outcome.accept(seen, wait.isConfirmed && isSound));
+        Catalog seen = log.catalog();
+        Consumer<Catalog> ifUnconfirmed = wait.ifUnconfirmed;
+        if (isOver && isSound) {
+            scheduler.later(() -> wait.outcome.accept(seen, wait.isConfirmed));
+            return true;
+        } else if (isOver && ifUnconfirmed != null && wait.heardNoQuorum) {
+            scheduler.later(() -> ifUnconfirmed.accept(seen));
             return true;
         }
         if (scheduler.now() >= wait.deadlineMicros) {

@@ -22,6 +22,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
@@ -45,6 +46,7 @@ public final class TopicDirectory {
     private final Routes routes;
     private final ReceiptFactory receipts;
     private final Map<String, Topic> used = new HashMap<>(2);
+    private final Set<Placement> everUsed = new HashSet<>(2);
     /** The first partitions of topics that a recovery has lost. A new topic may take such a one's name, so that is looked up again. */
     private final Set<Integer> lost = new HashSet<>(0);
 
@@ -92,11 +94,7 @@ public final class TopicDirectory {
 
     /** True for a topic that {@link #findKept} took from an unconfirmed log, until {@link #find} has found the same. */
     public boolean isUnconfirmed(Topic topic) {
-        Topic found = used.get(topic.name());
-        return found == null
-                || found.firstPartition() != topic.firstPartition()
-                || found.partitionCount() != topic.partitionCount()
-                || !found.groups().equals(topic.groups());
+        return !everUsed.contains(Placement.of(topic));
     }
 
     private void onLost(int partition) {
@@ -253,7 +251,7 @@ public final class TopicDirectory {
         private final String name;
         private final int proofEpoch;
         private final long deadlineMicros;
-        private final boolean takesUnconfirmed;
+        private final @Nullable Consumer<Catalog> ifUnconfirmed;
         private final Consumer<Topic> found;
         private final Consumer<ClientException> failed;
         private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
@@ -272,7 +270,7 @@ public final class TopicDirectory {
             this.name = name;
             this.proofEpoch = proofEpoch;
             this.deadlineMicros = deadlineMicros;
-            this.takesUnconfirmed = takesUnconfirmed;
+            this.ifUnconfirmed = takesUnconfirmed ? this::concludeUnconfirmed : null;
             this.found = found;
             this.failed = failed;
         }
@@ -289,18 +287,19 @@ public final class TopicDirectory {
             // The group first asked has this long to itself.
             headStart.setIn(SLOW_RETRY_MICROS);
             nextFollower.setIn(2 * SLOW_RETRY_MICROS);
-            GovernanceReader first = follower();
-            first.await(
-                    this::isAnsweredBy,
-                    Assurance.ONE_MEMBER,
-                    deadlineMicros,
-                    takesUnconfirmed,
-                    (catalog, isConfirmed) -> {
-                        if (!conclude(first, catalog)) {
-                            askBoth();
-                        }
-                    },
-                    this::fail);
+
+            follower()
+                    .await(
+                            this::isAnsweredBy,
+                            Assurance.ONE_MEMBER,
+                            deadlineMicros,
+                            (catalog, isConfirmed) -> {
+                                if (!conclude(catalog)) {
+                                    askBoth();
+                                }
+                            },
+                            ifUnconfirmed,
+                            this::fail);
         }
 
         /** Both groups may be down, and any other has the proof. One further group is asked at a time, each in turn. */
@@ -318,11 +317,11 @@ public final class TopicDirectory {
                                 this::isAnsweredBy,
                                 Assurance.NONE,
                                 scheduler.now() + TIMEOUT_MICROS,
-                                takesUnconfirmed,
                                 (catalog, isConfirmed) -> {
                                     firstFollower = isOver ? firstFollower : group;
-                                    conclude(follower(group), catalog);
+                                    conclude(catalog);
                                 },
+                                ifUnconfirmed,
                                 error -> {});
             }
         }
@@ -331,14 +330,15 @@ public final class TopicDirectory {
         private void askBoth() {
             if (!isOver) {
                 askRoot();
-                GovernanceReader first = follower();
-                first.await(
-                        this::isAnsweredBy,
-                        Assurance.NONE,
-                        deadlineMicros,
-                        takesUnconfirmed,
-                        (catalog, isConfirmed) -> conclude(first, catalog),
-                        this::fail);
+
+                follower()
+                        .await(
+                                this::isAnsweredBy,
+                                Assurance.NONE,
+                                deadlineMicros,
+                                (catalog, isConfirmed) -> conclude(catalog),
+                                ifUnconfirmed,
+                                this::fail);
             }
         }
 
@@ -354,15 +354,15 @@ public final class TopicDirectory {
                     this::isAnsweredBy,
                     assurance,
                     deadlineMicros,
-                    takesUnconfirmed,
                     (catalog, isConfirmed) -> {
                         if (catalog.topic(name).isEmpty()) {
                             fail(missing(name, catalog));
-                        } else if (!conclude(governance, catalog)) {
+                        } else if (!conclude(catalog)) {
                             // The topic exists, so its checkpoint is due.
                             askRoot(Assurance.NONE);
                         }
                     },
+                    ifUnconfirmed,
                     this::fail);
         }
 
@@ -378,17 +378,21 @@ public final class TopicDirectory {
         }
 
         /** Returns false if the look-up goes on. */
-        private boolean conclude(GovernanceReader reader, Catalog catalog) {
+        private boolean conclude(Catalog catalog) {
             if (isAnsweredBy(catalog) && end()) {
                 Topic topic = catalog.topic(name).orElseThrow();
-                if (reader.isUnconfirmed()) {
-                    trusted.learnUnconfirmedHosts(topic);
-                } else {
-                    use(topic, catalog);
-                }
+                use(topic, catalog);
                 found.accept(topic);
             }
             return isOver;
+        }
+
+        private void concludeUnconfirmed(Catalog catalog) {
+            if (isAnsweredBy(catalog) && end()) {
+                Topic topic = catalog.topic(name).orElseThrow();
+                trusted.learnUnconfirmedHosts(topic);
+                found.accept(topic);
+            }
         }
 
         private void fail(ClientException error) {
@@ -431,6 +435,7 @@ public final class TopicDirectory {
     private void use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
+        everUsed.add(Placement.of(topic));
         lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
     }

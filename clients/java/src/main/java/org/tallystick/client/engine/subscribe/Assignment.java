@@ -8,7 +8,6 @@ import org.tallystick.ledger.governance.Topic;
 
 /** One partition that a subscriber reads: its cursor, and the state of its subscription. */
 final class Assignment {
-    static final int CONFIRMED = Integer.MAX_VALUE;
 
     final Topic topic;
     final Cursor cursor;
@@ -27,8 +26,8 @@ final class Assignment {
     /** Whether its topic is from an unconfirmed governance log. All that it delivers meanwhile is marked. */
     boolean isTopicUnconfirmed;
 
-    /** The roster's epoch when the cursor last moved, if it did so on a proof that no quorum confirmed. */
-    int unconfirmedInEpoch = CONFIRMED;
+    UnconfirmedReads unconfirmed = new UnconfirmedReads();
+
     /** Whether it has ended with an error. */
     boolean isStopped;
 

@@ -371,7 +371,7 @@ final class Fetcher implements RouteUser {
             if (assignment != null
                     && assignment.isSubscribed
                     && assignment.subscriptionId == trimmed.id()
-                    && !reopenIfPossiblyForged(assignment)) {
+                    && !judgeUnconfirmed(assignment)) {
                 forgetSubscription(assignment);
                 skip(assignment, trimmed.proof(), assignment.cursor.height(), from.isUnconfirmed());
                 if (holds(assignment)) {
@@ -381,13 +381,26 @@ final class Fetcher implements RouteUser {
         }
     }
 
-    /** P2: what was taken without a quorum is judged again when the client learns of a change of keys. Returns true if it is read anew. */
-    boolean reopenIfPossiblyForged(Assignment assignment) {
-        boolean mayBeForged = assignment.unconfirmedInEpoch < trusted.roster().epoch();
-        if (mayBeForged) {
+    /**
+     * P2: what was taken without a quorum is judged again when the client learns of a change of keys. Returns true if that has ended
+     * or replaced the assignment.
+     */
+    boolean judgeUnconfirmed(Assignment assignment) {
+        int epoch = trusted.roster().epoch();
+        if (assignment.unconfirmed.canNeverBeConfirmed(epoch)) {
+            subscriber.stop(
+                    assignment,
+                    new ClientException(
+                            Failure.BAD_DATA,
+                            "What " + assignment.cursor.name + " delivered as possibly stale, gaps included,"
+                                    + " rested on keys that have since turned out to be retired, and cannot be checked across a gap. It may be forged."
+                                    + " Start again from a position before it."));
+        } else if (assignment.unconfirmed.needReadingAgain(epoch)) {
             subscriber.reopen(assignment);
+        } else {
+            return false;
         }
-        return mayBeForged;
+        return true;
     }
 
     private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
@@ -397,17 +410,13 @@ final class Fetcher implements RouteUser {
             subscribe.request();
         }
         Assignment assignment = assignmentIndex.get(range.partition());
-        if (!from.equals(link)
-                || assignment == null
-                || !assignment.isSubscribed
-                || reopenIfPossiblyForged(assignment)) {
+        if (!from.equals(link) || assignment == null || !assignment.isSubscribed || judgeUnconfirmed(assignment)) {
             return;
         }
         try {
             enqueue(assignment, assignment.cursor.onDelivered(range, assignment.marked(from.source())), bytes);
-            // A confirmed range proves the whole chain before it.
-            assignment.unconfirmedInEpoch =
-                    from.isUnconfirmed() ? trusted.roster().epoch() : Assignment.CONFIRMED;
+            assignment.unconfirmed.onRange(
+                    from.isUnconfirmed(), trusted.roster().epoch());
             catchUp.onDelivered(range, scheduler.now());
         } catch (ClientException diverged) {
             forks.investigate(route, range.first().height(), range);
@@ -445,14 +454,15 @@ final class Fetcher implements RouteUser {
 
     void skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter, boolean isUnconfirmed)
             throws InvalidProofException {
+        long before = assignment.cursor.height();
         try {
             assignment
                     .cursor
                     .onTrimmed(proof, askedAfter)
                     .map(gap -> isUnconfirmed || assignment.isTopicUnconfirmed ? gap.markedAsPossiblyStale() : gap)
                     .ifPresent(gap -> subscriber.enqueue(assignment, gap));
-            if (isUnconfirmed) {
-                assignment.unconfirmedInEpoch = trusted.roster().epoch();
+            if (assignment.cursor.height() != before) {
+                assignment.unconfirmed.onJump(isUnconfirmed, trusted.roster().epoch());
             }
             if (assignment.cursor.hasUncheckedJump()) {
                 // It reads on once the members have said what the recovery kept, or have failed to.

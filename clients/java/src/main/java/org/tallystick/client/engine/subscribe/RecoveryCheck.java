@@ -197,7 +197,7 @@ final class RecoveryCheck {
     }
 
     private void look() {
-        List.copyOf(fetcher.assignments().values()).forEach(fetcher::reopenIfPossiblyForged);
+        List.copyOf(fetcher.assignments().values()).forEach(this::judgeUnconfirmed);
         if (!fetcher.assignments().isEmpty()) {
             lookLater();
             route.readableLinks().forEach(this::onHeardFrom);
@@ -206,6 +206,18 @@ final class RecoveryCheck {
             }
             namedRecovery = 0;
             fetcher.assignments().values().forEach(this::checkStart);
+        }
+    }
+
+    private void judgeUnconfirmed(Assignment assignment) {
+        UnconfirmedReads reads = assignment.unconfirmed;
+        if (reads.exist() && !fetcher.judgeUnconfirmed(assignment)) {
+            long count = reads.count();
+            route.rosterCheck.run(isCurrent -> {
+                if (isCurrent) {
+                    reads.onQuorum(count, trusted.roster().epoch());
+                }
+            });
         }
     }
 

@@ -179,13 +179,23 @@ public final class SubscriberEngine {
         var cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
         var assignment = new Assignment(topic, cursor, fetcher, start);
         assignments.put(name, assignment);
-        if (previous != null && previous.unconfirmedInEpoch != Assignment.CONFIRMED) {
-            assignment.unconfirmedInEpoch = trusted.roster().epoch();
+        if (previous != null
+                && start instanceof Position
+                && start.equals(previous.resumeAt)
+                && previous.unconfirmed.exist()) {
+            assignment.unconfirmed = previous.unconfirmed;
+            assignment.unconfirmed.onReopened(trusted.roster().epoch());
             cursor.distrustPosition();
         }
-        if (!topics.isLost(topic) && topics.isUnconfirmed(topic)) {
+        if (topics.isUnconfirmed(topic)) {
             assignment.isTopicUnconfirmed = true;
             confirmTopic(topic.name());
+        }
+        if (!topicsBeingConfirmed.isEmpty()) {
+            stopRivalsOf(assignment);
+        }
+        if (assignment.isStopped) {
+            return CompletableFuture.completedFuture(null);
         }
         var fixed = new CompletableFuture<Void>();
         if (assignment.cursor.needsLandmark()) {
@@ -202,17 +212,38 @@ public final class SubscriberEngine {
         open(assignment.topic, assignment.cursor.name.partition(), assignment.resumeAt, RecoveryCheck::resume);
     }
 
+    /** A forged topic may claim another's partition IDs, and must not displace that. */
+    private void stopRivalsOf(Assignment opened) {
+        for (Assignment other : List.copyOf(assignments.values())) {
+            if (!other.equals(opened)
+                    && !other.isStopped
+                    && !opened.isStopped
+                    && other.cursor.partition == opened.cursor.partition
+                    && (opened.isTopicUnconfirmed || other.isTopicUnconfirmed)) {
+                Assignment loser = opened.isTopicUnconfirmed ? opened : other;
+                openedTopics.remove(loser.topic.name(), loser.topic);
+                stop(loser, contradicted(loser.topic.name()));
+            }
+        }
+    }
+
+    private static ClientException contradicted(String topic) {
+        return new ClientException(
+                Failure.BAD_DATA,
+                "The topic '" + topic + "' was found while too few members answered, and"
+                        + " another proof contradicts that one. Discard its messages that were marked as possibly stale, and subscribe again.");
+    }
+
     /** P10: looks for the topic until a confirmed log shows whether it is the one that is being read. */
     private void confirmTopic(String name) {
         if (!topicsBeingConfirmed.add(name)) {
             return;
         }
-        var forged = new ClientException(
-                Failure.BAD_DATA,
-                "The topic '" + name + "' was found while too few members answered, and the"
-                        + " confirmed governance log has another of that name. Discard its messages that were marked as possibly stale, and subscribe again.");
         topics.find(
-                name, routes.requestDeadline(), found -> judgeTopic(name, forged), error -> judgeTopic(name, error));
+                name,
+                routes.requestDeadline(),
+                found -> judgeTopic(name, contradicted(name)),
+                error -> judgeTopic(name, error));
     }
 
     private void judgeTopic(String name, ClientException ifUnconfirmed) {

@@ -27,6 +27,7 @@ import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
@@ -230,6 +231,50 @@ class ClientOneChangeBehindTest {
         exchange.runUntil(() -> !app.errors.isEmpty());
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
         assertThat(app.reasons()).noneMatch(reason -> reason.endsWith("LYING"));
+    }
+
+    /** The true log has since been trimmed at the very offset that the forgery reached, so no gap is due. */
+    @Test
+    void aTrueTrimPointDoesNotBearOutAForgeryBeforeIt() {
+        startReadingWithAQuorum();
+        exchange.write(FIRST_ID, "forged");
+        exchange.runUntil(() -> app.messages.size() == 2);
+        exchange.log.of(FIRST_ID).remove(1);
+        letTheHonestTakeOver();
+        exchange.write(FIRST_ID, "other");
+        exchange.checkpoint(FIRST_ID, 0);
+        exchange.trimEverything(FIRST_ID);
+
+        exchange.runUntil(() -> !app.errors.isEmpty());
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
+    }
+
+    @Test
+    void aForgedTopicDoesNotDisplaceOneWhosePartitionsItClaims() {
+        exchange.log.signWith(exchange.latestRoster, newKeys);
+        exchange.runFor(100);
+        var subscriber = app.subscriber();
+        exchange.await(subscriber.seek(FIRST, Start.beginning()));
+        exchange.runFor(60_000);
+        var forgers = new ScriptedExchange("forged");
+        exchange.log.of(Catalog.GOVERNANCE_PARTITION).clear();
+        exchange.log.of(Catalog.GOVERNANCE_PARTITION).addAll(forgers.log.of(Catalog.GOVERNANCE_PARTITION));
+
+        exchange.await(subscriber.seek(new TopicPartition("forged", 0), Start.beginning()));
+        exchange.runFor(10_000);
+        exchange.write(FIRST_ID, "true");
+        exchange.runFor(10_000);
+
+        assertThat(app.messages).extracting(Message::topicPartition).containsExactly(FIRST);
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
+    }
+
+    @Test
+    void aValueThatIsKeptNeverComesFromAnUnconfirmedLog() {
+        var admin = exchange.app().engine.admin();
+
+        assertThat(exchange.await(admin.read(Catalog::head)).possiblyStale()).isTrue();
+        assertThat(succeeds(admin.read(Catalog::head, false))).isFalse();
     }
 
     @Test
