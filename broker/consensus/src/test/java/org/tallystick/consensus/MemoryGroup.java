@@ -414,7 +414,8 @@ final class MemoryGroup {
         Host(int member, RecoveredState disk) {
             super(new Seat(roster, 0, member), newInspector(member));
             this.member = member;
-            envelopeSigner = new EnvelopeSigner(seat, keys.get(member).signing(), this::sync);
+            envelopeSigner = new EnvelopeSigner(
+                    seat, keys.get(member).signing(), records -> sync(JournalRecord.singly(records)));
             replica = new Replica(seat, tuning, random.nextLong(), disk, this);
             later(0, () -> {});
         }

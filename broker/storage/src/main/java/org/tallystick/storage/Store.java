@@ -126,7 +126,7 @@ public final class Store implements Journal, History, AutoCloseable {
     @Override
     public synchronized void appendAndSync(List<JournalRecord> records) {
         if (isClosed || !records.isEmpty()) {
-            append(records);
+            append(JournalRecord.singly(records));
         }
     }
 

@@ -85,6 +85,8 @@ final class ModelStore {
 
     void apply(JournalRecord record) {
         switch (record) {
+            case JournalRecord.Backed _, JournalRecord.Attested _ ->
+                JournalRecord.singly(List.of(record)).forEach(this::apply);
             case JournalRecord.Held(Batch batch) ->
                 partition(batch.partition()).held.put(batch.hash(), batch);
             case JournalRecord.Released(int id, Digest hash) ->

@@ -45,6 +45,10 @@ public final class GroupCommit {
         records.add(record);
         if (record instanceof JournalRecord.Held(Batch batch)) {
             waitingBytes += batch.sizeBytes();
+        } else if (record instanceof JournalRecord.Backed backed) {
+            for (int i = backed.held().nextSetBit(0); i >= 0; i = backed.held().nextSetBit(i + 1)) {
+                waitingBytes += backed.batches().get(i).sizeBytes();
+            }
         } else if (record instanceof JournalRecord.Adopted(QuorumProof proof)) {
             waitingBytes += proof.sizeBytes();
         } else if (record instanceof JournalRecord.Proven proven) {

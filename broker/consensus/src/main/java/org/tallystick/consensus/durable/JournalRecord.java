@@ -15,12 +15,39 @@ import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** One change to what a replica must remember. Applied in order, the records add up to a {@link RecoveredState}. */
 public sealed interface JournalRecord {
+    /** The same changes, with each {@link Backed} and {@link Attested} spelt out leaf by leaf. */
+    static List<JournalRecord> singly(List<JournalRecord> records) {
+        var single = new ArrayList<JournalRecord>(records.size());
+        for (JournalRecord record : records) {
+            if (record instanceof Backed(Bundle bundle, List<Batch> batches, BitSet held, BitSet prepared)) {
+                held.stream().forEach(index -> single.add(new Held(batches.get(index))));
+                prepared.stream().forEach(index -> single.add(new Prepared(bundle.leaf(index))));
+            } else if (record instanceof Attested(Bundle bundle, BitSet indexes)) {
+                indexes.stream().forEach(index -> single.add(new Committed(bundle.leaf(index))));
+            } else {
+                single.add(record);
+            }
+        }
+        return single;
+    }
+
+    /**
+     * {@link Held} for the bundle's batches at {@code held}, and then {@link Prepared} for its leaves at {@code prepared}.
+     *
+     * @param batches by the index of their leaves. Only those at {@code held} are read
+     */
+    record Backed(Bundle bundle, List<Batch> batches, BitSet held, BitSet prepared) implements JournalRecord {}
+
+    /** {@link Committed} for each of the bundle's leaves at {@code indexes}. */
+    record Attested(Bundle bundle, BitSet indexes) implements JournalRecord {}
+
     /**
      * A batch that is not certified yet. Rivals may all be held. Whenever the certified head moves, those that do not
      * descend from it go.

@@ -1,7 +1,6 @@
 package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -11,13 +10,13 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchOutline;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -178,11 +177,11 @@ public final class LogSummary implements Encodable {
      * What each slice of the next batch pays for the table of rows, which history repeats at 112 bytes a row for as few as 128
      * batches. The shares allow for twice the charge, so a batch with less than a byte for each row pays half the difference (P9).
      */
-    public long tableBytesPerSlice(Batch next) {
+    public long tableBytesPerSlice(BatchOutline next) {
         long missingBytes = rows - next.sizeBytes();
         return missingBytes <= 0 || next.partition() == Catalog.GOVERNANCE_PARTITION
                 ? 0
-                : Math.ceilDiv(missingBytes, 2L * Math.max(1, next.slices().size()));
+                : Math.ceilDiv(missingBytes, 2L * Math.max(1, next.sliceCount()));
     }
 
     /** Only brings what {@link #add} needs into the processor's cache. The result means nothing. */
@@ -196,22 +195,32 @@ public final class LogSummary implements Encodable {
 
     /** @param appAndBytes hears how a batch of records changes what {@link #forEachAppsBytes} tells */
     public void add(Batch batch, LongLongConsumer appAndBytes) {
-        history.append(batch.hash());
-        epoch = batch.header().epoch();
-        long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint == null) {
-            retainedByApps.addSamples(batch, totalBytes, appAndBytes);
-            totalBytes += batch.sizeBytes();
-            uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
-            uncoveredBytes += batch.sizeBytes();
-            retained.add(batch, tableBytesPerSlice(batch));
-            List<Slice> slices = batch.slices();
-            for (int i = 0; i < slices.size(); i++) {
-                rows += slices.get(i).header().firstSequence() == 0 ? 1 : 0;
-            }
-            return;
+            addRecords(batch, appAndBytes);
+        } else {
+            addCheckpoint(batch, checkpoint);
         }
+    }
+
+    /** Like {@link #add}, for a batch that is no checkpoint. */
+    public void addRecords(BatchOutline batch, LongLongConsumer appAndBytes) {
+        history.append(batch.hash());
+        epoch = batch.epoch();
+        retainedByApps.addSamples(batch, totalBytes, appAndBytes);
+        totalBytes += batch.sizeBytes();
+        uncoveredSinceMillis = uncoveredBytes == 0 ? batch.timeMillis() : uncoveredSinceMillis;
+        uncoveredBytes += batch.sizeBytes();
+        retained.add(batch, tableBytesPerSlice(batch));
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            rows += batch.firstSequenceOf(i) == 0 ? 1 : 0;
+        }
+    }
+
+    private void addCheckpoint(Batch batch, Checkpoint checkpoint) {
+        history.append(batch.hash());
+        epoch = batch.epoch();
+        long time = batch.timeMillis();
         boolean agesInStrides = batch.header().level() >= FormatLevel.SECOND;
         trimPoints.postpone(agesInStrides ? uncountedMillis(time, checkpoint.retention()) : 0);
         if (uncoveredBytes > 0) {

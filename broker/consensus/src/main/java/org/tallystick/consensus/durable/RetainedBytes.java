@@ -1,14 +1,13 @@
 package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.LongLongConsumer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchOutline;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.Slice;
@@ -60,21 +59,24 @@ public final class RetainedBytes {
 
     /** The governance log has shares of its own. It is never trimmed, so here it would count for good. */
     public static long costOf(Slice slice) {
-        if (slice.header().partition() == Catalog.GOVERNANCE_PARTITION) {
+        return costOf(slice.header().partition(), slice.header().firstSequence(), slice.sizeBytes());
+    }
+
+    private static long costOf(int partition, long firstSequence, int sliceBytes) {
+        if (partition == Catalog.GOVERNANCE_PARTITION) {
             return 0;
         }
         // An ID's first slice makes a row, and it may take two checkpoints to remove that: see RowRemoval.
-        long removalBytes = slice.header().firstSequence() == 0 ? 2 * CHECKPOINT_BYTES : 0;
-        return removalBytes + slice.sizeBytes() + SLICE_OVERHEAD_BYTES;
+        long removalBytes = firstSequence == 0 ? 2 * CHECKPOINT_BYTES : 0;
+        return removalBytes + sliceBytes + SLICE_OVERHEAD_BYTES;
     }
 
-    void add(Batch batch, long tableBytesPerSlice) {
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
+    void add(BatchOutline batch, long tableBytesPerSlice) {
+        for (int i = 0; i < batch.sliceCount(); i++) {
             add(
                     AFTER_LAST_MARK,
-                    slices.get(i).header().publisher().app().member(),
-                    costOf(slices.get(i)) + tableBytesPerSlice);
+                    batch.rowKeyOf(i).member(),
+                    costOf(batch.partition(), batch.firstSequenceOf(i), batch.sizeBytesOf(i)) + tableBytesPerSlice);
         }
     }
 
@@ -84,17 +86,14 @@ public final class RetainedBytes {
      *
      * @param bytesBefore the size of all the partition's earlier batches of records
      */
-    void addSamples(Batch batch, long bytesBefore, LongLongConsumer alsoTo) {
+    void addSamples(BatchOutline batch, long bytesBefore, LongLongConsumer alsoTo) {
         long from = bytesBefore + Math.floorMod(batch.partition() * 0x9e377L, SAMPLE_BYTES);
         long end = from + batch.sizeBytes();
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size() && from / SAMPLE_BYTES < end / SAMPLE_BYTES; i++) {
-            long to = i == slices.size() - 1
-                    ? end
-                    : Math.min(end, from + slices.get(i).sizeBytes());
+        for (int i = 0; i < batch.sliceCount() && from / SAMPLE_BYTES < end / SAMPLE_BYTES; i++) {
+            long to = i == batch.sliceCount() - 1 ? end : Math.min(end, from + batch.sizeBytesOf(i));
             long bytes = (to / SAMPLE_BYTES - from / SAMPLE_BYTES) * SAMPLE_BYTES;
             if (bytes > 0) {
-                long app = slices.get(i).header().publisher().rowKey().name();
+                long app = batch.rowKeyOf(i).name();
                 add(AFTER_LAST_MARK, app, bytes, alsoTo);
             }
             from = to;

@@ -116,8 +116,11 @@ public final class RecordCodec {
             case JournalRecord.Amnesia amnesia -> out.u8(AMNESIA).bool(amnesia.isPresent());
             case JournalRecord.RecoveryStatus status -> out.u8(RECOVERY_STATUS).put(status);
             case JournalRecord.Starts starts -> out.u8(STARTS).put(starts);
-            case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
-                throw new AssertionError();
+            case JournalRecord.Backed _,
+                    JournalRecord.Attested _,
+                    JournalRecord.Held _,
+                    JournalRecord.Prepared _,
+                    JournalRecord.Committed _ -> throw new AssertionError();
         }
     }
 

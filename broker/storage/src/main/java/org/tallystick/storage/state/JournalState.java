@@ -120,8 +120,11 @@ final class JournalState {
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
             case JournalRecord.RecoveryStatus status -> recovery = status;
             case JournalRecord.Starts latest -> starts = latest;
-            case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
-                throw new AssertionError();
+            case JournalRecord.Backed _,
+                    JournalRecord.Attested _,
+                    JournalRecord.Held _,
+                    JournalRecord.Prepared _,
+                    JournalRecord.Committed _ -> throw new AssertionError();
         }
     }
 

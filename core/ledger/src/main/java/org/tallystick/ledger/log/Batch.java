@@ -14,7 +14,7 @@ import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 
 /** A header and what it commits to: slices, or else a checkpoint. One that does not match its header cannot be made. */
-public final class Batch implements Encodable {
+public final class Batch implements Encodable, BatchOutline {
     private final BatchHeader header;
     private final List<Slice> slices;
     /** Null for a checkpoint, and for a lone slice. */
@@ -171,6 +171,7 @@ public final class Batch implements Encodable {
         return head;
     }
 
+    @Override
     public Digest hash() {
         return head.hash();
     }
@@ -179,6 +180,7 @@ public final class Batch implements Encodable {
         return this == other || hash().equals(other.hash());
     }
 
+    @Override
     public int partition() {
         return header.partition();
     }
@@ -187,9 +189,39 @@ public final class Batch implements Encodable {
         return header.height();
     }
 
-    /** The exact length of its byte form. */
+    @Override
     public int sizeBytes() {
         return sizeBytes;
+    }
+
+    @Override
+    public int epoch() {
+        return header.epoch();
+    }
+
+    @Override
+    public long timeMillis() {
+        return header.timeMillis();
+    }
+
+    @Override
+    public int sliceCount() {
+        return slices.size();
+    }
+
+    @Override
+    public RowKey rowKeyOf(int slice) {
+        return slices.get(slice).header().publisher().rowKey();
+    }
+
+    @Override
+    public long firstSequenceOf(int slice) {
+        return slices.get(slice).header().firstSequence();
+    }
+
+    @Override
+    public int sizeBytesOf(int slice) {
+        return slices.get(slice).sizeBytes();
     }
 
     public static Batch read(ByteReader in) {

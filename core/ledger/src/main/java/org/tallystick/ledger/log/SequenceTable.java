@@ -212,10 +212,13 @@ public final class SequenceTable implements Encodable {
 
     /** Moves the slice's publisher past it, and returns the row. */
     public int add(SliceHeader slice) {
-        RowKey key = slice.publisher().rowKey();
+        return add(slice.publisher().rowKey(), slice.session(), slice.nextSequence());
+    }
+
+    public int add(RowKey key, long session, long nextSequence) {
         int row = findOrAdd(key);
         set(row, ID_LOW, key.idLow());
-        setState(row, slice.session(), slice.nextSequence());
+        setState(row, session, nextSequence);
         return row;
     }
 

@@ -142,7 +142,7 @@ public final class InvariantChecker {
     public void onSynced(int member, List<JournalRecord> records) {
         if (honestMembers.isHonest(member)) {
             synced.get(member).beginFlush();
-            for (JournalRecord record : records) {
+            for (JournalRecord record : JournalRecord.singly(records)) {
                 synced.get(member).apply(record);
                 noteGovernance(member);
                 auditAmnesia(member, record);

@@ -174,6 +174,8 @@ final class SyncedState {
 
     void apply(JournalRecord record) {
         switch (record) {
+            case JournalRecord.Backed _, JournalRecord.Attested _ ->
+                JournalRecord.singly(List.of(record)).forEach(this::apply);
             case JournalRecord.Held(Batch batch) -> {
                 held.add(batch.hash());
                 released.remove(batch.hash());

@@ -25,7 +25,7 @@ public final class SharedDevice {
     /** Returns when the write ends. Only batches take time. */
     long write(List<JournalRecord> records, long nowMicros) {
         long bytes = 0;
-        for (JournalRecord record : records) {
+        for (JournalRecord record : JournalRecord.singly(records)) {
             bytes += record instanceof JournalRecord.Held held ? held.batch().sizeBytes() : 0;
         }
         bytesWritten += bytes;

@@ -283,7 +283,7 @@ final class TimedNode implements Platform, NodeObserver {
     public Journal journal() {
         return records -> {
             processor.charge(Prices.SYNC + Prices.SIGN);
-            for (JournalRecord record : records) {
+            for (JournalRecord record : JournalRecord.singly(records)) {
                 processor.charge(rig.prices.toJournal(record));
                 unsyncedBytes +=
                         record instanceof JournalRecord.Held held ? held.batch().sizeBytes() : 0;
