@@ -195,6 +195,11 @@ public final class Batch implements Encodable, BatchOutline {
     }
 
     @Override
+    public int level() {
+        return header.level();
+    }
+
+    @Override
     public int epoch() {
         return header.epoch();
     }

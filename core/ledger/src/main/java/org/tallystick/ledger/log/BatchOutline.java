@@ -8,6 +8,8 @@ public interface BatchOutline {
 
     Digest hash();
 
+    int level();
+
     int epoch();
 
     long timeMillis();
