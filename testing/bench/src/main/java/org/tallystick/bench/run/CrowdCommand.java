@@ -115,7 +115,7 @@ final class CrowdCommand implements Callable<Integer> {
         var all = new Latencies();
         byProcess.forEach(encoded -> all.add(Latencies.decode(encoded)));
         long served = all.finiteCount();
-        all.expect(count);
+        all.expect(count - served);
         if (count > 0) {
             System.out.printf(
                     "%s: %,d of %,d served, half in %.1f s, 99%% in %.1f s, all in %.1f s%n",
