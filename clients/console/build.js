@@ -7,7 +7,11 @@ import { buildSync } from "esbuild";
 
 process.chdir(import.meta.dirname);
 const FOLDER = "../../broker/node/src/main/resources/org/tallystick/node/console/";
-const NOBLE = ["../verifier-js/node_modules/@noble/curves", "../verifier-js/node_modules/@noble/hashes"];
+const NOBLE = [
+  "../verifier-js/node_modules/@noble/ciphers",
+  "../verifier-js/node_modules/@noble/curves",
+  "../verifier-js/node_modules/@noble/hashes",
+];
 
 const read = (file) => readFileSync(file, "utf8");
 const sha256 = (text) => `'sha256-${createHash("sha256").update(text).digest("base64")}'`;

@@ -49,6 +49,10 @@
               <include>com.fasterxml.jackson.core:*</include>
               <include>org.agrona:*</include>
               <include>commons-codec:*</include>
+              <include>com.google.crypto.tink:*</include>
+              <include>com.google.protobuf:*</include>
+              <include>com.google.code.gson:*</include>
+              <include>com.google.errorprone:*</include>
             </includes>
           </artifactSet>
           <relocations>
@@ -67,6 +71,10 @@
             <relocation>
               <pattern>org.apache.commons.codec</pattern>
               <shadedPattern>org.tallystick.shaded.org.apache.commons.codec</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>com.google</pattern>
+              <shadedPattern>org.tallystick.shaded.com.google</shadedPattern>
             </relocation>
             <!-- Netty looks for its native libraries under its new package's name. -->
             <relocation>

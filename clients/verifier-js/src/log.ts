@@ -19,6 +19,7 @@ export interface SignedSlice {
   app: string;
   signingKey: Bytes;
   encodedApp: Bytes;
+  encodedPublisher: Bytes;
   instance: bigint;
   /** 0 for a named publisher ID. */
   expiresAtMillis: bigint;
@@ -76,9 +77,20 @@ function readSliceStart(reader: Reader) {
   const expiresAtMillis = reader.u64();
   must(instance < 1n << 62n || expiresAtMillis > 1n, "a named ID's instance is out of range");
   const partition = reader.u32();
+  const encodedPublisher = reader.since(start).subarray(0, -4);
   reader.u64(); // session
   reader.u64(); // previous session
-  return { member, app, signingKey, encodedApp, instance, expiresAtMillis, partition, firstSequence: reader.u64() };
+  return {
+    member,
+    app,
+    signingKey,
+    encodedApp,
+    encodedPublisher,
+    instance,
+    expiresAtMillis,
+    partition,
+    firstSequence: reader.u64(),
+  };
 }
 
 function readAuthorship(reader: Reader): SignedSlice["authorship"] {

@@ -4,20 +4,24 @@ import { checkCertifiedHeader, readCertifiedHeader, signersOf } from "./certific
 import { isSignedByItsApp, MOST_RECORD_BYTES, readSignedSlice, sliceLeaf } from "./log.js";
 import { checkIssued, checkProvenance, readProvenance } from "./provenance.js";
 import type { Roster } from "./roster.js";
+import { isSealed, openSealed } from "./sealed.js";
 import { climb, leafHash, readPath } from "./tree.js";
 import type { Examination, ReceiptVerdict } from "./verdict.js";
 import { type Bytes, hex, must, Reader, same } from "./wire.js";
 
 export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination {
-  const receipt = Reader.whole(afterFirstLine, (reader) => ({
-    provenance: readProvenance(reader),
-    record: reader.bytes(),
-    inSlice: readPath(reader),
-    slice: readSignedSlice(reader),
-    recordsBefore: reader.u32(),
-    inBatch: readPath(reader),
-    certified: readCertifiedHeader(reader, true),
-  }));
+  const receipt = Reader.whole(afterFirstLine, (reader) => {
+    const fields = {
+      provenance: readProvenance(reader),
+      record: reader.bytes(),
+      inSlice: readPath(reader),
+      slice: readSignedSlice(reader),
+      recordsBefore: reader.u32(),
+      inBatch: readPath(reader),
+      certified: readCertifiedHeader(reader, true),
+    };
+    return { ...fields, messageKey: isSealed(fields.record) && !reader.isAtEnd() ? reader.key() : undefined };
+  });
   const { record, inSlice, slice, recordsBefore, inBatch, certified } = receipt;
   const header = certified.headers[0]!;
   const recordHash = leafHash(record);
@@ -35,6 +39,7 @@ export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination 
   const { roster, place, conclusive: isPlacedConclusively } = checkProvenance(known, receipt.provenance, header);
   const conclusive = checkCertifiedHeader(roster, certified) && isPlacedConclusively;
   const member = checkIssued(roster, slice, header);
+  const opened = receipt.messageKey && openSealed(record, receipt.messageKey, slice, inSlice.index);
 
   const verdict: ReceiptVerdict = {
     valid: true,
@@ -50,8 +55,9 @@ export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination 
     expiresAtMillis: String(slice.expiresAtMillis),
     sequence: String(slice.firstSequence + BigInt(inSlice.index)),
     recordHash: hex(recordHash),
+    ...(opened && { openedRecord: hex(opened) }),
   };
-  const contents = { record, signers: signersOf(roster, header.group, certified.certificate) };
+  const contents = { record: opened ?? record, signers: signersOf(roster, header.group, certified.certificate) };
   if (isSignedByItsApp(slice, roster.exchange)) return { verdict, contents };
   const reason = "the message is logged, but the publisher's signature is wrong";
   return { verdict: { ...verdict, valid: false, kind: "unsigned-receipt", reason }, contents };

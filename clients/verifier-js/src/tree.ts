@@ -12,6 +12,7 @@ export const Domain = {
   roster: 5,
   checkpoint: 8,
   motion: 10,
+  messageKey: 15,
 } as const;
 
 export function H(domain: number, ...parts: Bytes[]): Bytes {

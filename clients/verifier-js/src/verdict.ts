@@ -26,6 +26,8 @@ export interface ReceiptVerdict extends Valid, Place {
   expiresAtMillis: string;
   sequence: string;
   recordHash: string;
+  /** In hexadecimal, if the record is encrypted and the receipt has its key. */
+  openedRecord?: string;
 }
 
 /** The message is logged, but under a wrong signature, so its publisher is the quorum's word only. */
@@ -62,6 +64,7 @@ export type Verdict =
 
 /** What a receipt shows besides its verdict. */
 export interface ReceiptContents {
+  /** Opened, if the receipt has its key. */
   record: Uint8Array;
 
   signers: string[];

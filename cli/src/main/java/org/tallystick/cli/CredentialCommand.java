@@ -3,12 +3,14 @@ package org.tallystick.cli;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.config.IssuedCredentials;
 import org.tallystick.config.KeyFile;
+import org.tallystick.config.Keyring;
 import org.tallystick.config.Passphrase;
 import org.tallystick.config.PublicFiles;
 import org.tallystick.config.RosterFile;
@@ -57,22 +59,33 @@ final class CredentialCommand {
                             paramLabel = "FILE",
                             description = "Default: APP.credential with --public-key, and otherwise APP.profile.")
                     @Nullable
-                    Path out) {
+                    Path out,
+            @Option(
+                            names = "--no-member-secret",
+                            description = "Leave out the secret that opens your member's encrypted topics.")
+                    boolean lacksSecret,
+            @Mixin KeyringOptions keyring) {
         Names.require(app);
+        if (publicKey != null && !keyring.trusted().isEmpty()) {
+            throw new CommandException("With --public-key, --trust-authority belongs to `tally credential accept`.");
+        }
         Roster roster = RosterFile.readSigned(rosterFile);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
+        Function<AppId, Keyring> keyringOf = id -> lacksSecret ? Keyring.EMPTY : keyring.issue(authority, roster, id);
         if (publicKey == null) {
             ClientProfile profile = ClientProfile.issue(roster, member, authority, app);
+            profile = profile.withKeyring(keyringOf.apply(profile.credential().app()));
             new IssuedCredentials(authorityFile)
                     .add(roster, profile.credential().app());
             profile.write(file, rosterFile);
         } else {
             var id = new AppId(member, app, PublicFiles.readApp(publicKey));
+            Keyring secrets = keyringOf.apply(id);
             new IssuedCredentials(authorityFile).add(roster, id);
-            PublicFiles.writeCredential(file, roster, Credential.issue(roster.exchange(), authority, id));
+            PublicFiles.writeCredential(file, roster, Credential.issue(roster.exchange(), authority, id), secrets);
         }
         System.out.println("Issued a credential to " + roster.memberName(member) + "/" + app + " in " + file + ".");
     }
@@ -88,14 +101,18 @@ final class CredentialCommand {
                             paramLabel = "FILE",
                             description = "The profile to write. It holds the app's secret keys. Default: APP.profile.")
                     @Nullable
-                    Path out) {
+                    Path out,
+            @Option(names = "--trust-authority", paramLabel = "HEX", description = KeyringOptions.TRUST) @Nullable
+                    List<String> trusted) {
         Roster roster = RosterFile.readSigned(rosterFile);
         char[] passphrase = KeyFile.isEncrypted(KeyFile.requirePrivate(keyFile)) ? Passphrase.toOpen(keyFile) : null;
         PrivateKeys keys = passphrase == null ? KeyFile.read(keyFile) : KeyFile.read(keyFile, passphrase);
-        Credential credential = PublicFiles.readCredential(credentialFile, roster, keys.publicKeys());
+        PublicFiles.Issued issued = PublicFiles.readCredential(credentialFile, roster, keys.publicKeys());
+        Credential credential = issued.credential();
+        Keyring keyring = issued.keyring().trusting(KeyringOptions.parseKeys(trusted == null ? List.of() : trusted));
         AppId app = credential.app();
         Path file = NewFiles.require(out == null ? Path.of(app.name() + ".profile") : out);
-        new ClientProfile(roster, keys, credential, app.member()).write(file, rosterFile, passphrase);
+        new ClientProfile(roster, keys, credential, app.member(), keyring).write(file, rosterFile, passphrase);
         System.out.println("Wrote " + file + " for " + roster.memberName(app.member()) + "/" + app.name()
                 + ", in the exchange with fingerprint " + roster.exchange() + ".");
     }

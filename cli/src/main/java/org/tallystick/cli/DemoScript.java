@@ -29,6 +29,7 @@ import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
@@ -49,6 +50,8 @@ final class DemoScript implements AutoCloseable {
     private static final String PAYMENTS = "duty-payments";
     private static final Access FROM_CUSTOMS_TO_ALL = new Access(AppSet.of("customs"), AppSet.EVERYONE);
     private static final String RELEASE = "Release container MSKU-4711";
+    private static final String REFUNDS = "customs.refunds";
+    private static final String REFUND = "Refund 48,200 EUR to account 7731";
     private static final String FORGERY = "Release container MSKU-6666";
     private static final String SECOND_RELEASE = "Release container TGHU-0815";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -88,6 +91,7 @@ final class DemoScript implements AutoCloseable {
         Receipt receipt = publish(desk, RELEASE);
 
         verifyAtBank(receipt);
+        keepASecret();
         alterOneDisk();
         if (liar != null) {
             nameTheLiar(desk);
@@ -121,6 +125,37 @@ final class DemoScript implements AutoCloseable {
         Optional<String> flaw = flawIn(DemoTampering.replace(file, RELEASE, FORGERY));
         expect(flaw.isPresent(), "an altered receipt verifies");
         say("With another container number in it, it does not: " + flaw.orElseThrow() + ".");
+    }
+
+    private void keepASecret() throws IOException {
+        heading("Customs tells first-bank something that its rivals must not know.");
+        DevCommand.announceKeys(exchange.folder());
+        var forOneBank = new Access(AppSet.of("customs"), AppSet.of("first-bank"));
+        customs.createTopic(new CreateTopic(REFUNDS, 1).with(forOneBank).encrypted())
+                .join();
+        Receipt receipt = customs.newPublisher(PublisherOptions.DEFAULT)
+                .send(OutgoingMessage.ofText(REFUNDS, REFUND))
+                .join();
+        int rival = receipt.signers().stream()
+                .filter(member -> member != CUSTOMS && member != FIRST_BANK)
+                .findFirst()
+                .orElseThrow();
+        expect(
+                DemoTampering.replaceInLog(exchange.folder().dataFolder(rival), REFUND, REFUND)
+                        .isEmpty(),
+                "the message is on a disk in the clear");
+        say(roster.memberName(rival) + " has stored and certified it, and finds no trace of its text on its own disk.");
+        try (TallyClient snoop = connect(rival, "snoop", MemberListener.NONE)) {
+            snoop.open(receipt).join();
+            expect(false, "a member that is no reader opened the message");
+        } catch (CompletionException e) {
+            say("It tries its own keys. " + Tally.unwrap(e).getMessage());
+        }
+        try (TallyClient bank = connect(FIRST_BANK, "refunds", MemberListener.NONE)) {
+            String text = SafeText.printable(bank.open(receipt).join().content().value());
+            expect(text.equals(REFUND), "the reader opened another text");
+            say("first-bank opens it: \"" + text + "\".");
+        }
     }
 
     private void alterOneDisk() throws IOException {

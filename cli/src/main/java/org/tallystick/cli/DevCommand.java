@@ -9,9 +9,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.ConfigException;
+import org.tallystick.config.MemberSecret;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.roster.Group;
@@ -137,6 +145,7 @@ final class DevCommand implements Callable<Integer> {
                     folder.roster().group(node.group()).node(node.member()).clientAddress(),
                     node.process().map(process -> Long.toString(process.pid())).orElse("none"));
         }
+        announceKeys(folder);
         Gateway gateway = startGateway(ClientProfile.read(folder.profileFile()));
         gateway.stopped()
                 .thenAccept(reason -> System.err.println("The Kafka gateway has stopped. " + reason.getMessage()));
@@ -146,6 +155,22 @@ final class DevCommand implements Callable<Integer> {
         warnOfForgottenVotes(exchange);
         System.out.println("ready: " + folder.size() + " members. In another terminal: export TALLY_PROFILE="
                 + folder.profileFile());
+    }
+
+    /** What each member would do with `tally keys announce`. An exchange that cannot log them is still worth starting. */
+    static void announceKeys(ExchangeFolder folder) {
+        Roster roster = folder.roster();
+        try (TallyClient client = TallyClient.connect(folder.profileFile(), ClientOptions.DEFAULT)) {
+            IntStream.range(0, folder.size())
+                    .mapToObj(member -> client.governance()
+                            .announce(MemberSecret.announcement(
+                                    roster.exchange(), roster.memberName(member), List.of(folder.authority(member)))))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } catch (CompletionException | ConfigException e) {
+            System.err.println("Not every member's encryption key was announced: see `tally keys announce`. "
+                    + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
     }
 
     /** Nodes whose data folders were restored or emptied become current, even if too few are left to vote. */

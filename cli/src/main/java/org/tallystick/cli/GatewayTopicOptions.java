@@ -34,12 +34,19 @@ final class GatewayTopicOptions {
     @Option(names = "--readers", paramLabel = "[USER=]LIST", description = "The same for who may read them.")
     private List<String> readers = new ArrayList<>();
 
+    // Off by default, because the member must have announced its key, and must never lose its authority key. Turn it on
+    // if other
+    // members must not read what the apps publish. See journal/encrypted-topics.md.
+    @Option(names = "--encrypted", description = "Encrypt every topic that its apps create.")
+    private boolean encrypts;
+
     TopicPolicy policy(boolean hasUsers) {
         commonTopics.stream().filter(name -> !name.equals(TopicPolicy.ALL)).forEach(Names::require);
         return new TopicPolicy(
                 Set.copyOf(commonTopics),
                 byUser("--publishers", publishers, hasUsers),
-                byUser("--readers", readers, hasUsers));
+                byUser("--readers", readers, hasUsers),
+                encrypts);
     }
 
     private static Map<String, AppSet> byUser(String option, List<String> given, boolean hasUsers) {

@@ -91,6 +91,15 @@ final class GovernanceOptions {
         return profile.connect(ClientProfile.issue(roster, memberIn(roster), authority(), Courier.NAME));
     }
 
+    /** As the member's courier, with all its secrets for encrypted topics. */
+    TallyClient connect(KeyringOptions keyring) {
+        SigningKey key = authority();
+        Roster roster = roster();
+        ClientProfile courier = ClientProfile.issue(roster, memberIn(roster), key, Courier.NAME);
+        return profile.connect(courier.withKeyring(
+                keyring.issue(key, roster, courier.credential().app())));
+    }
+
     /** Opens the log. Close it again. */
     GovernanceSource open() {
         return historyFile == null

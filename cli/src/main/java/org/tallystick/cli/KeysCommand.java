@@ -2,14 +2,19 @@ package org.tallystick.cli;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import org.tallystick.client.TallyClient;
 import org.tallystick.config.KeyFile;
+import org.tallystick.config.MemberSecret;
 import org.tallystick.config.Passphrase;
 import org.tallystick.config.PublicFiles;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -81,6 +86,29 @@ final class KeysCommand {
         KeyFile.protect(file, () -> Passphrase.toReplace(file));
         System.out.println(
                 "Encrypted " + file + ". Earlier copies of it, and the disk's free space, may still hold the keys.");
+    }
+
+    @Command(
+            description =
+                    "Put your member's encryption key in the governance log, so that it can own and read encrypted topics.")
+    void announce(@Mixin GovernanceOptions governance, @Mixin KeyringOptions keyring) {
+        Roster roster = governance.roster();
+        int member = governance.memberIn(roster);
+        KeyAnnouncement record = MemberSecret.announcement(
+                roster.exchange(),
+                roster.memberName(member),
+                keyring.authorities(governance.authority(), roster, member));
+        if (!record.isTrusted(roster, keyring.trusted())) {
+            throw new CommandException(
+                    "Nothing was announced, because nobody would believe it. Pass each authority key that your member had before with --earlier-authority."
+                            + " If one is lost, pass --trust-authority "
+                            + record.key().authority() + ", and have the other members do the same.");
+        }
+        try (TallyClient client = governance.connect()) {
+            client.governance().announce(record).join();
+            System.out.println("The governance log holds the encryption key of "
+                    + record.key().member() + ".");
+        }
     }
 
     /** Returns where the public half goes. */

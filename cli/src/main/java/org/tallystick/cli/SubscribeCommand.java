@@ -64,12 +64,22 @@ final class SubscribeCommand implements Callable<Integer> {
                     + " and exit 1 at the end.")
     private boolean failOnGap;
 
+    // Off by default, because a group that has gone past a message does not get it again once the missing key is there.
+    // Turn it on to
+    // pass a record that its publisher has spoilt. See journal/encrypted-topics.md.
+    @Option(
+            names = "--skip-unreadable",
+            description =
+                    "If a message of an encrypted topic cannot be opened, say so on stderr, go on, and exit 1 at the end. Default: stop there.")
+    private boolean skipsUnreadable;
+
     /** The partitions in which the group has a position, or this run has come to one. */
     private final Set<TopicPartition> begun = new HashSet<>();
 
     private final Set<TopicPartition> warnedOf = ConcurrentHashMap.newKeySet();
 
     private @Nullable Gap firstMissed;
+    private long unreadable;
 
     @Option(names = "--max", paramLabel = "N", description = "Exit after this many messages.")
     private long max = Long.MAX_VALUE;
@@ -123,6 +133,10 @@ final class SubscribeCommand implements Callable<Integer> {
             if (!SafeOutput.isReaderGone(e)) {
                 throw new CommandException("The output could not be written: " + CommandException.describe(e));
             }
+        }
+        if (unreadable > 0) {
+            throw new CommandException(
+                    "The output is not complete: " + SafeText.count(unreadable, "message") + " could not be opened.");
         }
         if (firstMissed != null) {
             throw new CommandException("The output is not complete: messages expired before they were read, first in "
@@ -221,6 +235,10 @@ final class SubscribeCommand implements Callable<Integer> {
             try {
                 return subscriber.poll(idle == null ? Duration.ofMinutes(1) : idle);
             } catch (ClientException e) {
+                if (e.unreadable().isPresent()) {
+                    stepPast(e, saved);
+                    continue;
+                }
                 Gap gap = e.gap().orElseThrow(() -> e);
                 if (failOnGap) {
                     throw new CommandException("A certified checkpoint proves that " + gap.topicPartition()
@@ -236,6 +254,18 @@ final class SubscribeCommand implements Callable<Integer> {
                     saved.save(List.of(gap.resumeAt())).join();
                 }
             }
+        }
+    }
+
+    private void stepPast(ClientException error, @Nullable SavedPositions saved) {
+        if (!skipsUnreadable) {
+            throw new CommandException(error.getMessage() + " To go on past it, pass --skip-unreadable.");
+        }
+        System.err.println(error.getMessage());
+        unreadable++;
+        if (saved != null) {
+            saved.save(List.of(error.unreadable().orElseThrow().positionAfter()))
+                    .join();
         }
     }
 }

@@ -36,6 +36,7 @@ import picocli.CommandLine.Option;
             ReceiptCommand.class,
             VerifyCommand.class,
             AnchorCommand.class,
+            OpenCommand.class,
             ExportCommand.class,
             AuditCommand.class,
             StatusCommand.class,

@@ -6,10 +6,12 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Amounts;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "topic",
@@ -33,10 +35,34 @@ final class TopicCommand {
                 System.err.println(
                         "It is in only " + SafeText.count(topic.groups().size(), "group") + ".");
             }
-            if (!creation.alreadyExisted() && !topic.access().equals(Access.OPEN)) {
+            if (topic.isEncrypted()) {
+                System.err.println(
+                        "Only " + topic.owner()
+                                + " and the readers' members have its key, which publishing takes too. To change the readers, see `tally topic readers`.");
+            } else if (!creation.alreadyExisted() && !topic.access().equals(Access.OPEN)) {
                 System.err.println(
                         "No other app may use it. Widening either list takes a quorum of the members: see `tally propose access`.");
             }
+        }
+    }
+
+    @Command(
+            description =
+                    "Say who reads your member's encrypted topic from now on, and give it a new key. It takes no vote.")
+    void readers(
+            @Parameters(index = "0", paramLabel = "NAME") String name,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "LIST",
+                            description =
+                                    "All the readers, as MEMBER or MEMBER/APP with commas between. They can read its whole history.")
+                    AppSet readers,
+            @Mixin GovernanceOptions governance,
+            @Mixin KeyringOptions keyring) {
+        try (TallyClient client = governance.connect(keyring)) {
+            client.governance().setReaders(name, readers).join();
+            System.out.println("The topic " + name + " has a new key, for the readers " + readers
+                    + ". Every publisher uses it within two minutes.");
         }
     }
 
@@ -45,7 +71,15 @@ final class TopicCommand {
         try (TallyClient client = profile.connect()) {
             TopicList list = client.listTopics().join();
             var table = new Table(
-                    "TOPIC", "PARTITIONS", "RETENTION", "PARTITION IDS", "GROUP", "OWNER", "PUBLISHERS", "READERS");
+                    "TOPIC",
+                    "PARTITIONS",
+                    "RETENTION",
+                    "PARTITION IDS",
+                    "GROUP",
+                    "OWNER",
+                    "PUBLISHERS",
+                    "READERS",
+                    "ENCRYPTED");
             for (Topic topic : list.topics()) {
                 String ids = topic.firstPartition() + "-" + topic.partitionId(topic.partitionCount() - 1);
                 table.add(
@@ -56,7 +90,8 @@ final class TopicCommand {
                         topic.groups().stream().map(String::valueOf).collect(Collectors.joining(",")),
                         topic.owner(),
                         topic.access().publishers(),
-                        topic.access().readers());
+                        topic.access().readers(),
+                        topic.isEncrypted() ? "yes" : "no");
             }
             table.print();
             if (list.possiblyStale()) {

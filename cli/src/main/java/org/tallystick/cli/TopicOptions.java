@@ -67,8 +67,17 @@ final class TopicOptions {
             names = "--readers",
             paramLabel = "LIST",
             description =
-                    "Who may read. Default: the owner's apps. Adding to it later takes a quorum. Every member's node holds the messages all the same.")
+                    "Who may read. Default: the owner's apps. Adding to it later takes a quorum. Every member's node holds the messages all the same, and can read them without --encrypted.")
     private @Nullable AppSet readers;
+
+    // Off by default, because a member that loses its authority key loses its messages too. Turn it on if other members
+    // must not read
+    // them. See CreateTopic, and journal/encrypted-topics.md.
+    @Option(
+            names = "--encrypted",
+            description =
+                    "Only the owner and the readers' members can open its messages. The owner alone changes the readers.")
+    private boolean isEncrypted;
 
     CreateTopic command() {
         return new CreateTopic(
@@ -78,6 +87,8 @@ final class TopicOptions {
                 checksSignatures,
                 spread,
                 publishers,
-                readers);
+                readers,
+                false,
+                isEncrypted);
     }
 }

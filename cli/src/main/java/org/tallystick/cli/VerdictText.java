@@ -140,6 +140,9 @@ final class VerdictText {
     }
 
     private static String valueOf(Receipt receipt) {
+        if (receipt.isSealed()) {
+            return "(encrypted; a reader can add its key with `tally open`)";
+        }
         byte[] value;
         try {
             value = receipt.content().value();

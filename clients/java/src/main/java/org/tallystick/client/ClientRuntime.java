@@ -77,7 +77,7 @@ public final class ClientRuntime implements AutoCloseable {
     }
 
     static Identity identityOf(ClientProfile profile) {
-        return new Identity(profile.roster(), profile.credential(), profile.keys());
+        return new Identity(profile.roster(), profile.credential(), profile.keys(), profile.keyring());
     }
 
     static ClientOptions homedBy(ClientProfile profile, ClientOptions options) {

@@ -11,15 +11,19 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.KeyAnnouncement;
+import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
@@ -104,6 +108,19 @@ public final class Governance {
                 .read(Catalog::head)
                 .thenCompose(read -> spread().groupsBehind(patience)
                         .thenApply(behind -> new QueryResult<>(behind, read.possiblyStale()))));
+    }
+
+    /** Makes a member's encryption key known, from {@link org.tallystick.config.MemberSecret#announcement}. Any app may carry it. */
+    public CompletableFuture<MemberKey> announce(KeyAnnouncement signed) {
+        return client.call(() -> driver.engine.encryption().announce(signed));
+    }
+
+    /**
+     * Gives one of the member's encrypted topics a new key, for these readers. They can open its whole history, and no others can open
+     * what is sealed with that key. It takes no vote. Connect as the member's courier.
+     */
+    public CompletableFuture<Topic> setReaders(String topic, AppSet readers) {
+        return client.call(() -> driver.engine.encryption().setReaders(topic, readers));
     }
 
     private DecisionSpread spread() {

@@ -25,13 +25,17 @@ final class PollBuffer {
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
     private static final int MAX_POLL_MESSAGES = 500;
 
-    /** A message, a gap or an error. */
+    /** A message, a gap or an error. An unreadable message is both a message and an error. */
     record Item(
             @Nullable Message message,
             @Nullable Gap gap,
             @Nullable ClientException error) {
         Item(@Nullable Message message, @Nullable Gap gap) {
             this(message, gap, null);
+        }
+
+        boolean isStop() {
+            return error != null && message == null;
         }
 
         TopicPartition topicPartition() {
@@ -119,7 +123,7 @@ final class PollBuffer {
             }
             while (hasNext() && taken.size() < MAX_POLL_MESSAGES) {
                 Item next = items.element();
-                if (next.message == null && !taken.isEmpty()) {
+                if ((next.message == null || next.error != null) && !taken.isEmpty()) {
                     break;
                 }
                 bytes -= costOf(items.remove());
@@ -136,7 +140,7 @@ final class PollBuffer {
     }
 
     private boolean hasNext() {
-        return !items.isEmpty() && (!isPaused || items.element().error != null);
+        return !items.isEmpty() && (!isPaused || items.element().isStop());
     }
 
     private void awaitNews(long nanos) {
@@ -156,7 +160,7 @@ final class PollBuffer {
 
     private List<Item> remove(Predicate<TopicPartition> partitions) {
         var removed = new ArrayList<Item>();
-        items.removeIf(item -> item.error == null && partitions.test(item.topicPartition()) && removed.add(item));
+        items.removeIf(item -> !item.isStop() && partitions.test(item.topicPartition()) && removed.add(item));
         removed.forEach(item -> bytes -= costOf(item));
         return removed;
     }

@@ -114,7 +114,7 @@ public final class Subscriber implements AutoCloseable {
     /**
      * Waits for messages.
      *
-     * @throws ClientException for a {@link Gap}, after which polling goes on, or with the error that stopped a partition.
+     * @throws ClientException for a {@link Gap} or an unreadable message, after which polling goes on, or with the error that stopped a partition.
      *     Either comes after the messages before it
      */
     public List<Message> poll(Duration wait) {
@@ -127,6 +127,7 @@ public final class Subscriber implements AutoCloseable {
             return messages;
         } catch (ClientException e) {
             e.gap().ifPresent(gap -> positions.put(gap.topicPartition(), gap.resumeAt()));
+            e.unreadable().ifPresent(message -> positions.put(message.topicPartition(), message.positionAfter()));
             throw e;
         }
     }
@@ -189,30 +190,38 @@ public final class Subscriber implements AutoCloseable {
     private final class Receiver implements MessageHandler {
         @Override
         public void onMessage(Message message) {
-            pass(message, null, message.positionAfter());
+            pass(new PollBuffer.Item(message, null), message.positionAfter());
+        }
+
+        @Override
+        public void onUnreadable(ClientException error) {
+            Message message = error.unreadable().orElseThrow();
+            pass(new PollBuffer.Item(message, null, error), message.positionAfter());
         }
 
         @Override
         public void onGap(Gap gap) {
-            pass(null, gap, gap.resumeAt());
+            pass(new PollBuffer.Item(null, gap), gap.resumeAt());
         }
 
-        private void pass(@Nullable Message message, @Nullable Gap gap, Position after) {
+        private void pass(PollBuffer.Item item, Position after) {
             synchronized (seeking) {
                 if (isSeeking(after.topicPartition())) {
                     return;
                 }
                 if (handler == null) {
-                    buffer.add(new PollBuffer.Item(message, gap));
+                    buffer.add(item);
                     return;
                 }
                 positions.put(after.topicPartition(), after);
             }
             try {
-                if (message != null) {
-                    handler.onMessage(message);
+                if (item.error() != null) {
+                    handler.onUnreadable(item.error());
+                } else if (item.message() != null) {
+                    handler.onMessage(item.message());
                 } else {
-                    handler.onGap(Objects.requireNonNull(gap));
+                    handler.onGap(Objects.requireNonNull(item.gap()));
                 }
             } catch (RuntimeException e) {
                 LOG.log(

@@ -141,6 +141,14 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.createTopic(command));
     }
 
+    /**
+     * Adds to a receipt of an encrypted topic the key of its one message, so that whoever gets it can read that message and no other.
+     * A receipt of a plain topic comes back as it is.
+     */
+    public CompletableFuture<Receipt> open(Receipt receipt) {
+        return call(() -> driver.engine.encryption().open(receipt));
+    }
+
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */
     public CompletableFuture<ExtensionProof> proveExtension(Position saved) {
         return call(() -> driver.engine.proveExtension(saved));

@@ -3,6 +3,7 @@ package org.tallystick.config;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -16,18 +17,28 @@ import org.tallystick.ledger.roster.Roster;
  *
  * @param home the member whose node it prefers
  */
-public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home) {
+public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home, Keyring keyring) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClientProfile {
         Objects.checkIndex(home, roster.members().size());
     }
 
+    /** For an app that uses no encrypted topic. */
+    public ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home) {
+        this(roster, keys, credential, home, Keyring.EMPTY);
+    }
+
     /** Makes fresh keys for an app of {@code member}, and a credential for them. Its home is that member. */
     public static ClientProfile issue(Roster roster, int member, SigningKey authority, String appName) {
         var keys = PrivateKeys.generate(RANDOM);
         var app = new AppId(member, appName, keys.publicKeys());
-        return new ClientProfile(roster, keys, Credential.issue(roster.exchange(), authority, app), member);
+        return new ClientProfile(
+                roster,
+                keys,
+                Credential.issue(roster.exchange(), authority, app),
+                member,
+                Keyring.issue(roster.exchange(), List.of(authority), app));
     }
 
     /** @throws ConfigException if the profile or the roster that it names is missing or wrong */
@@ -45,12 +56,16 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
                 .put("roster", JsonFile.relative(file, rosterFile))
                 .put("home", roster.memberName(home));
         json.set("keys", KeyFile.toJson(keys, passphrase));
-        JsonFile.writeSecret(file, json);
+        JsonFile.writeSecret(file, keyring.addTo(json));
     }
 
     /** The same app, with a roster that may give other addresses. */
     public ClientProfile withRoster(Roster other) {
-        return new ClientProfile(other, keys, credential, home);
+        return new ClientProfile(other, keys, credential, home, keyring);
+    }
+
+    public ClientProfile withKeyring(Keyring other) {
+        return new ClientProfile(roster, keys, credential, home, other);
     }
 
     private static ClientProfile parse(JsonSection in) {
@@ -58,6 +73,7 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
         PrivateKeys keys = in.section("keys", KeyFile::parse);
         Credential credential = PublicFiles.parseCredential(in, roster, keys.publicKeys());
         int member = credential.app().member();
-        return new ClientProfile(roster, keys, credential, in.has("home") ? in.member("home", roster) : member);
+        return new ClientProfile(
+                roster, keys, credential, in.has("home") ? in.member("home", roster) : member, Keyring.parse(in));
     }
 }

@@ -13,6 +13,9 @@ import org.tallystick.ledger.roster.Roster;
 
 /** What passes between a member's authority and its nodes and apps, so that no secret has to. */
 public final class PublicFiles {
+    /** What a member gives an app that has made its own keys. */
+    public record Issued(Credential credential, Keyring keyring) {}
+
     private PublicFiles() {}
 
     public static NodeEntry readNode(Path file) {
@@ -32,12 +35,13 @@ public final class PublicFiles {
     }
 
     /** @throws ConfigException unless a member in this roster issued it for these keys */
-    public static Credential readCredential(Path file, Roster roster, PublicKeys keys) {
-        return JsonFile.read(file, "credential", in -> parseCredential(in, roster, keys));
+    public static Issued readCredential(Path file, Roster roster, PublicKeys keys) {
+        return JsonFile.read(
+                file, "credential", in -> new Issued(parseCredential(in, roster, keys), Keyring.parseSecrets(in)));
     }
 
-    public static void writeCredential(Path file, Roster roster, Credential credential) {
-        JsonFile.write(file, toJson(roster, credential));
+    public static void writeCredential(Path file, Roster roster, Credential credential, Keyring keyring) {
+        JsonFile.write(file, keyring.addTo(toJson(roster, credential)));
     }
 
     static Credential parseCredential(JsonSection in, Roster roster, PublicKeys keys) {

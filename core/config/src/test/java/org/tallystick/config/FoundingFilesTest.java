@@ -130,9 +130,10 @@ class FoundingFilesTest {
     void aCredentialIsGoodOnlyWithTheKeysThatItWasIssuedFor() {
         var app = new AppId(1, "desk", PrivateKeys.generate(random).publicKeys());
         var credential = Credential.issue(roster.exchange(), authorities.get(1), app);
-        PublicFiles.writeCredential(file, roster, credential);
+        PublicFiles.writeCredential(file, roster, credential, Keyring.EMPTY);
 
-        assertThat(PublicFiles.readCredential(file, roster, app.keys())).isEqualTo(credential);
+        assertThat(PublicFiles.readCredential(file, roster, app.keys()).credential())
+                .isEqualTo(credential);
         assertThatThrownBy(
                         () -> PublicFiles.readCredential(file, roster, newNode().keys()))
                 .hasMessageContaining("was not issued by member-1");

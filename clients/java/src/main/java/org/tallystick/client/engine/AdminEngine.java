@@ -31,6 +31,7 @@ import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.KeyRegistry;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
@@ -46,7 +47,7 @@ import org.tallystick.ledger.roster.SeatChange;
 public final class AdminEngine {
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
-    private final AppId app;
+    final AppId app;
     private final Routes routes;
     private final TopicDirectory topics;
     private final GovernanceReader governance;
@@ -149,7 +150,7 @@ public final class AdminEngine {
     }
 
     /** Looks first, because a pointless record would stay in the log for every client to replay. */
-    private <T> CompletableFuture<T> submit(
+    <T> CompletableFuture<T> submit(
             Encodable record,
             String kind,
             Function<Catalog, Optional<T>> outcome,
@@ -213,7 +214,7 @@ public final class AdminEngine {
                 result::completeExceptionally);
     }
 
-    private String member() {
+    String member() {
         return trusted.memberName(app.member());
     }
 
@@ -322,6 +323,7 @@ public final class AdminEngine {
         byte[] record = command.encode();
         boolean mayBeLong = command instanceof AddGroup
                 || command instanceof Enactment
+                || KeyRegistry.mayBeLong(record)
                 || (Courier.is(app) && OpenMotion.isSeatChange(record));
         if (!mayBeLong && record.length > maxBytes) {
             result.completeExceptionally(new ClientException(

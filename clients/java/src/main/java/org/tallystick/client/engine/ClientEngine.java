@@ -10,6 +10,7 @@ import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
@@ -80,7 +81,7 @@ public final class ClientEngine {
         this.trusted = new TrustedRoster(
                 identity.roster(), members, options.proofsOrNew(), network::latest, network::rosterGrew);
         this.routes = new Routes(scheduler, trusted, network, options, identity.credential());
-        this.topics = new TopicDirectory(scheduler, trusted, app, routes);
+        this.topics = new TopicDirectory(scheduler, trusted, app, routes, new KeyHolder(identity));
         this.signer = new SliceSigner(identity, trusted);
         this.forks = new ForkReporter(scheduler, trusted, options.listener());
         this.admin = new AdminEngine(scheduler, trusted, app, routes, topics, () -> newPublisher(forCommands));
@@ -138,7 +139,7 @@ public final class ClientEngine {
     }
 
     public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
-        return admin.create(command);
+        return command.isEncrypted() ? encryption().create(command) : admin.create(command);
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position. */
@@ -211,6 +212,10 @@ public final class ClientEngine {
     /** Null unless the client is confined to one member. Any thread may ask. */
     public @Nullable Integer onlyMember() {
         return onlyMember;
+    }
+
+    public EncryptionEngine encryption() {
+        return new EncryptionEngine(admin, topics, routes);
     }
 
     public AdminEngine admin() {

@@ -22,6 +22,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.SetCreators;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
@@ -60,6 +61,11 @@ public final class DecisionSpread {
         return changed.groups().size() > 1
                 ? confirm(changed, "Epoch " + changed.epoch() + " has begun", GroupTree.ROOT + 1)
                 : CompletableFuture.completedFuture(changed);
+    }
+
+    /** The same for a change of an encrypted topic's readers. */
+    CompletableFuture<Topic> confirm(Topic changed) {
+        return confirm(changed, "The new key of " + changed.name() + " is handed out", GroupTree.ROOT);
     }
 
     private <T> CompletableFuture<T> confirm(T outcome, String whatIsDone, int firstGroup) {

@@ -21,6 +21,7 @@ public final class ClientException extends RuntimeException {
     private @Nullable Failure refusal;
     private boolean possiblyStale;
     private transient @Nullable List<Digest> recordHashes;
+    private transient RecordSealer sealer = RecordSealer.NONE;
 
     public ClientException(Failure failure, String message) {
         this(failure, message, null);
@@ -37,6 +38,13 @@ public final class ClientException extends RuntimeException {
         super(gap.toString());
         this.failure = Failure.GAP;
         this.proof = gap;
+    }
+
+    /** @param message without content */
+    public ClientException(Message message, String whyUnreadable) {
+        super("The message " + message + " cannot be opened: " + whyUnreadable + ".");
+        this.failure = Failure.UNREADABLE;
+        this.proof = message;
     }
 
     public static ClientException closed() {
@@ -73,9 +81,11 @@ public final class ClientException extends RuntimeException {
     }
 
     /** @param recordHashes of the slice that holds the number, verified like its proof */
-    public static ClientException conflict(String message, SliceProof holder, List<Digest> recordHashes) {
+    public static ClientException conflict(
+            String message, SliceProof holder, List<Digest> recordHashes, RecordSealer sealer) {
         var error = new ClientException(Failure.SEQUENCE_CONFLICT, message, holder);
         error.recordHashes = List.copyOf(recordHashes);
+        error.sealer = sealer;
         return error;
     }
 
@@ -96,6 +106,20 @@ public final class ClientException extends RuntimeException {
     /** For a conflict, the hash of each record in the {@link #evidence}. Otherwise it is empty. */
     public List<Digest> recordHashes() {
         return recordHashes == null ? List.of() : recordHashes;
+    }
+
+    /** For a conflict, whether that record of the {@link #evidence} is what {@link Content#encode} has made here, encrypted or not. */
+    public boolean evidenceHolds(int index, byte[] encoded) {
+        return sealer.match(
+                        RecordOrigin.of(evidence().orElseThrow().header(), index),
+                        encoded,
+                        recordHashes().get(index))
+                != null;
+    }
+
+    /** For {@link Failure#UNREADABLE}, the message's place and publisher. It has no content. */
+    public Optional<Message> unreadable() {
+        return proof instanceof Message message ? Optional.of(message) : Optional.empty();
     }
 
     /** Stands in for {@link #evidence} or a receipt once the slice has expired. */

@@ -65,6 +65,10 @@ public enum Failure {
     DIVERGED,
     /** Messages expired before they were read. The exception carries the {@link Gap}, and reading goes on after it. */
     GAP,
+    /** The topic is encrypted, and a key that this takes is missing or not to be trusted. Nothing was published or changed. */
+    NO_KEY,
+    /** One message of an encrypted topic cannot be opened. The exception {@linkplain ClientException#unreadable carries it}, and reading goes on after it. */
+    UNREADABLE,
     /** The batch that a position pins has expired, so nothing can be proved about it. Or a reader's saved positions have. */
     POSITION_EXPIRED,
     /** The partition's latest checkpoint is older than the position. */

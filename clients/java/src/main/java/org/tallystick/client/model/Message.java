@@ -26,6 +26,9 @@ public final class Message {
     private final ByteBuffer record;
     private final Source source;
 
+    /** What its content is decoded from. It is the record, unless the topic is encrypted. */
+    private final ByteBuffer plain;
+
     // A race only decodes twice, because a Content is safely published by its final fields.
     private @Nullable Content content;
 
@@ -48,6 +51,28 @@ public final class Message {
         this.sequence = sequence;
         this.record = record;
         this.source = source;
+        this.plain = record;
+    }
+
+    private Message(Message sealed, byte[] plain) {
+        this.after = sealed.after;
+        this.publisher = sealed.publisher;
+        this.roster = sealed.roster;
+        this.epoch = sealed.epoch;
+        this.sequence = sealed.sequence;
+        this.record = sealed.record;
+        this.source = sealed.source;
+        this.plain = ByteBuffer.wrap(plain);
+    }
+
+    /** @throws MalformedException if its record is not encrypted */
+    public SealedRecord sealedRecord() {
+        return SealedRecord.decode(record);
+    }
+
+    /** The same message of an encrypted topic, with what its record opens as. */
+    public Message openedAs(byte[] plain) {
+        return new Message(this, plain);
     }
 
     public TopicPartition topicPartition() {
@@ -142,11 +167,20 @@ public final class Message {
         return content().headers();
     }
 
+    /**
+     * Decodes the content anew, and does not keep it.
+     *
+     * @throws MalformedException unless it {@link #isDecodable}
+     */
+    public Content decode() {
+        return Content.decode(plain);
+    }
+
     public Content content() {
         Content decoded = content;
         if (decoded == null) {
             try {
-                decoded = Content.decode(record);
+                decoded = decode();
             } catch (MalformedException e) {
                 decoded = NO_CONTENT;
             }

@@ -9,7 +9,12 @@ public interface MessageHandler {
         onError(new ClientException(gap));
     }
 
-    /** Unless it is a gap, reading of a partition or topic has stopped, until the application seeks again. */
+    /** Comes in the place of a message that {@linkplain ClientException#unreadable cannot be opened}. Reading goes on after it. */
+    default void onUnreadable(ClientException error) {
+        onError(error);
+    }
+
+    /** Unless it is a gap or an unreadable message, reading of a partition or topic has stopped, until the application seeks again. */
     default void onError(ClientException error) {
         System.getLogger(MessageHandler.class.getName()).log(System.Logger.Level.ERROR, error.getMessage());
     }

@@ -2,6 +2,7 @@ package org.tallystick.client.model;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -36,10 +37,17 @@ import org.tallystick.ledger.trust.RosterProof;
  *
  * @param record the bytes that the log holds
  * @param path from the record to the root in the slice's header
+ * @param messageKey opens this one record of an encrypted topic, to whoever holds the receipt. Null unless a reader has added it
  */
-public record Receipt(Provenance provenance, byte[] record, MerklePath path, SliceProof proof) implements Encodable {
+public record Receipt(
+        Provenance provenance, byte[] record, MerklePath path, SliceProof proof, byte @Nullable [] messageKey)
+        implements Encodable {
     private static final byte[] MAGIC = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
     private static final String WRONG_SIGNATURE = "the publisher's signature is wrong";
+
+    public Receipt(Provenance provenance, byte[] record, MerklePath path, SliceProof proof) {
+        this(provenance, record, path, proof, null);
+    }
 
     /**
      * What a receipt proves besides that its message is logged.
@@ -108,9 +116,37 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
                 .toList();
     }
 
-    /** @throws MalformedException if the publisher logged bytes that are not a record */
+    public RecordOrigin origin() {
+        return RecordOrigin.of(proof.header(), (int) path.index());
+    }
+
+    /** True if its record is encrypted, and it lacks the key. {@code TallyClient.open} adds that. */
+    public boolean isSealed() {
+        return messageKey == null && SealedRecord.isSealed(record);
+    }
+
+    /** @throws MalformedException unless that key opens its record */
+    public Receipt openedWith(byte[] key) {
+        var opened = new Receipt(provenance, record, path, proof, key);
+        opened.plain();
+        return opened;
+    }
+
+    /**
+     * The record, opened if the receipt has its key.
+     *
+     * @throws MalformedException if that is the wrong key
+     */
+    public byte[] plain() {
+        return messageKey == null
+                ? record
+                : SealedRecord.decode(ByteBuffer.wrap(record)).open(messageKey, origin());
+    }
+
+    /** @throws MalformedException if it {@link #isSealed}, or the publisher logged bytes that are not a record */
     public Content content() {
-        return Content.decode(record);
+        MalformedException.require(!isSealed(), "the message is encrypted, and this receipt lacks its key");
+        return Content.decode(plain());
     }
 
     /** The later of that roster and the one that the receipt proves. */
@@ -174,7 +210,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         var whole = new RosterProof(
                 EpochProof.chainOf(latestRoster(roster)),
                 provenance.rosterProof().charter());
-        return new Receipt(new Provenance(whole, provenance.proof()), record, path, proof);
+        return new Receipt(new Provenance(whole, provenance.proof()), record, path, proof, messageKey);
     }
 
     /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */
@@ -186,7 +222,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
                 proof.recordsBefore(),
                 proof.path(),
                 new CertifiedHeader(batch.chain(), batch.certificate().with(anchor)));
-        return new Receipt(Provenance.of(roster, placement, partitionId()), record, path, anchored);
+        return new Receipt(Provenance.of(roster, placement, partitionId()), record, path, anchored, messageKey);
     }
 
     /** Checks all but the publisher's signature, and returns a verifier that knows every key in it. */
@@ -204,6 +240,11 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         check(
                 authorship.credential(header).wasValidIn(batch.epoch(), roster, RosterProof.CHECKED),
                 "the publisher's credential is not from the member that then held its seat");
+        try {
+            plain();
+        } catch (MalformedException e) {
+            check(false, "the key in the receipt does not open its message");
+        }
         return verifier;
     }
 
@@ -238,14 +279,23 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
     public static Receipt decode(byte[] file) {
         return ByteReader.decode(file, in -> {
             MalformedException.require(Arrays.equals(in.raw(MAGIC.length), MAGIC), "its first line is wrong");
+            Provenance provenance = Provenance.read(in);
+            byte[] record = in.bytes(Limits.MAX_RECORD_BYTES);
             return new Receipt(
-                    Provenance.read(in), in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in));
+                    provenance,
+                    record,
+                    MerklePath.read(in),
+                    SliceProof.read(in),
+                    SealedRecord.isSealed(record) && in.remaining() > 0 ? in.raw(SealedRecord.KEY_BYTES) : null);
         });
     }
 
     @Override
     public void write(ByteWriter out) {
         out.raw(MAGIC).put(provenance).bytes(record).put(path).put(proof);
+        if (messageKey != null) {
+            out.raw(messageKey);
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.tallystick.client.offline;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.tallystick.client.model.Receipt;
@@ -56,6 +57,9 @@ public sealed interface FileVerdict {
             fields.put("expiresAtMillis", Long.toString(publisher.expiresAtMillis()));
             fields.put("sequence", Long.toString(receipt.sequence()));
             fields.put("recordHash", Records.hashOf(receipt.record()).toString());
+            if (receipt.messageKey() != null) {
+                fields.put("openedRecord", HexFormat.of().formatHex(receipt.plain()));
+            }
             return fields;
         }
     }

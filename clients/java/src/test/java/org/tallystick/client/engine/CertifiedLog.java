@@ -68,7 +68,7 @@ public final class CertifiedLog {
     static final int MEMBERS = 7;
 
     public final Roster roster;
-    public final Catalog catalog;
+    public Catalog catalog;
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final List<SigningKey> authorities = new ArrayList<>();
@@ -80,6 +80,11 @@ public final class CertifiedLog {
     private final List<SignedRecovery> recoveries = new ArrayList<>();
 
     private long view;
+
+    /** What the governance log's checkpoints state. */
+    public int statedRecovery;
+
+    public boolean namesGovernanceHeights;
 
     Runnable onRecovery = () -> {};
 
@@ -101,6 +106,10 @@ public final class CertifiedLog {
         PrivateKeys keys = PrivateKeys.generate(random);
         var app = new AppId(0, name, keys.publicKeys());
         return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
+    }
+
+    public SigningKey authority(int member) {
+        return authorities.get(member);
     }
 
     /** The command that adds a second group, signed by every member. */
@@ -148,6 +157,14 @@ public final class CertifiedLog {
                 5));
         view = LeaderSchedule.firstViewOf(recovery(), MEMBERS);
         onRecovery.run();
+    }
+
+    /** A recovery loses the end of the governance log, and the nodes replay the rest. */
+    public void loseGovernanceAbove(int keptHeight) {
+        recover(Catalog.GOVERNANCE_PARTITION, keptHeight);
+        catalog = new Catalog(roster);
+        of(Catalog.GOVERNANCE_PARTITION).forEach(range -> catalog.apply(range.first()));
+        statedRecovery = recovery();
     }
 
     public void changeView() {
@@ -232,7 +249,7 @@ public final class CertifiedLog {
                         0,
                         timeMillis,
                         height,
-                        catalog.placements().stateIn(bare, height)),
+                        catalog.placements().stateIn(bare, height).afterRecovery(statedRecovery)),
                 roster.group(0).quorum());
         of(log).add(range);
         catalog.apply(range.first());
@@ -251,7 +268,15 @@ public final class CertifiedLog {
 
     private CertifiedRange certify(List<Slice> slices, long timeMillis, int signers) {
         int partition = slices.get(0).header().partition();
-        return certify(Batch.after(headAt(partition, of(partition).size()), 0, 0, timeMillis, 0, slices), signers);
+        return certify(
+                Batch.after(
+                        headAt(partition, of(partition).size()),
+                        0,
+                        0,
+                        timeMillis,
+                        namesGovernanceHeights ? catalog.head().height() : 0,
+                        slices),
+                signers);
     }
 
     public ChainHead headAt(int partition, long height) {

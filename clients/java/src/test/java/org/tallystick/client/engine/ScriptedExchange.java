@@ -31,6 +31,7 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
@@ -43,6 +44,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.transport.Connection;
 
 /** Seven scripted members and any number of real client engines, in simulated time. It has one topic to begin with. */
 public final class ScriptedExchange {
@@ -174,6 +176,14 @@ public final class ScriptedExchange {
 
     public App app(ClientOptions options) {
         return new App(log.newApp("app-" + apps.size()), options);
+    }
+
+    /** One that has its member's secret for encrypted topics. */
+    public App appOf(int member, String name) {
+        ClientProfile profile = ClientProfile.issue(log.roster, member, log.authority(member), name);
+        return new App(
+                new Identity(log.roster, profile.credential(), profile.keys(), profile.keyring()),
+                ClientOptions.DEFAULT);
     }
 
     /** Another process of the same app, started later. The first keeps running unless it is closed. */

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.RecordOrigin;
+import org.tallystick.client.model.SealedRecord;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -20,6 +25,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -61,6 +67,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         addPlacements();
         addGroups();
         addCredentials();
+        addEncrypted();
         return vectors;
     }
 
@@ -108,6 +115,33 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "broken-chain",
                 proofFactory.receipt(proofFactory.certified(first, third)).encode(),
                 "chain is broken");
+    }
+
+    private void addEncrypted() {
+        byte[] key = new byte[SealedRecord.KEY_BYTES];
+        byte[] otherKey = key.clone();
+        otherKey[0] = 1;
+        RecordOrigin origin = RecordOrigin.of(proofFactory.slice(0, "").header(), 0);
+        byte[] plain = OutgoingMessage.ofText("any", "Pay").content().encode(Compression.NONE);
+        var id = new TopicKeyId(new TopicKeyId.Series(0, 0), 7);
+        byte[] record = SealedRecord.seal(id, new byte[SealedRecord.SALT_BYTES], key, origin, plain);
+        valid("sealed", opened(record, 0, null), "'offset':'0'");
+        valid(
+                "opened",
+                opened(record, 0, key),
+                "'openedRecord':'" + HexFormat.of().formatHex(plain) + "'");
+        invalid("opened-with-another-key", opened(record, 0, otherKey), "does not open");
+        invalid("opened-copy", opened(record, 1, key), "does not open");
+        byte[] uncommitted = record.clone();
+        uncommitted[1 + TopicKeyId.BYTES + SealedRecord.SALT_BYTES] ^= 1;
+        invalid("opened-against-its-commitment", opened(uncommitted, 0, key), "does not open");
+        invalid("key-for-a-plain-record", opened(plain, 0, key), "left over");
+    }
+
+    private byte[] opened(byte[] record, long sequence, byte @Nullable [] key) {
+        Receipt sealed = proofFactory.receipt(proofFactory.certified(
+                proofFactory.batch(genesis, proofFactory.slice(ProofFactory.PARTITION, sequence, List.of(record)))));
+        return new Receipt(sealed.provenance(), record, sealed.path(), sealed.proof(), key).encode();
     }
 
     private void addCertificates() {

@@ -152,7 +152,12 @@ public final class TopicAdmin {
         }
         int partitions = asked.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS ? 1 : asked.numPartitions();
         return new TopicSettings(asked.configs())
-                .commandFor(asked.name(), partitions, policy.publishersFor(user), policy.readersFor(user));
+                .commandFor(
+                        asked.name(),
+                        partitions,
+                        policy.publishersFor(user),
+                        policy.readersFor(user),
+                        policy.encrypts());
     }
 
     public static CompletableFuture<DescribeConfigsResponseData> settings(

@@ -21,6 +21,7 @@ import org.tallystick.ledger.log.Retention;
 final class TopicSettings {
     private static final String PUBLISHERS = "tallystick.publishers";
     private static final String READERS = "tallystick.readers";
+    private static final String ENCRYPTED = "tallystick.encrypted";
     private static final String LEAST_AGE = "tallystick.least.age.ms";
 
     private static final String DELETE = TopicConfig.CLEANUP_POLICY_DELETE;
@@ -81,6 +82,7 @@ final class TopicSettings {
                     LEAST_AGE,
                     PUBLISHERS,
                     READERS -> {}
+            case ENCRYPTED -> require(value.equals("true") || value.equals("false"), name + " must be true or false.");
             case TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG ->
                 require(
                         value.equals(CREATE_TIME),
@@ -109,7 +111,11 @@ final class TopicSettings {
     }
 
     /** The two lists count where the settings name none. */
-    CreateTopic commandFor(String topic, int partitions, @Nullable AppSet publishers, @Nullable AppSet readers) {
+    CreateTopic commandFor(
+            String topic, int partitions, @Nullable AppSet publishers, @Nullable AppSet readers, boolean mustEncrypt) {
+        require(
+                !(mustEncrypt && "false".equals(values.get(ENCRYPTED))),
+                "This gateway encrypts every new topic. Leave out " + ENCRYPTED + ".");
         List<String> policy = Arrays.stream(values.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, DELETE)
                         .split(",", -1))
                 .map(String::strip)
@@ -126,7 +132,8 @@ final class TopicSettings {
                 1,
                 apps(PUBLISHERS, publishers),
                 apps(READERS, readers),
-                policy.contains(COMPACT));
+                policy.contains(COMPACT),
+                mustEncrypt || "true".equals(values.get(ENCRYPTED)));
     }
 
     /** Kafka too keeps more than a tiny limit asks for, so one is raised to the least that a topic can have. */
@@ -179,6 +186,7 @@ final class TopicSettings {
         shown.put(TopicConfig.RETENTION_BYTES_CONFIG, limitText(retention.bytes()));
         shown.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Content.MAX_VALUE_BYTES));
         shown.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, CREATE_TIME);
+        shown.put(ENCRYPTED, Boolean.toString(topic.isEncrypted()));
         shown.put(LEAST_AGE, limitText(retention.leastMillis()));
         shown.put(PUBLISHERS, String.join(",", topic.access().publishers().entries()));
         shown.put(READERS, String.join(",", topic.access().readers().entries()));

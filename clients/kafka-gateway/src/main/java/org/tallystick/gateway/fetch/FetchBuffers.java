@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.jspecify.annotations.Nullable;
@@ -324,6 +325,17 @@ final class FetchBuffers implements MessageHandler {
                 PartitionBuffer buffer = buffers.get(gap.topicPartition());
                 if (buffer != null && buffer.nextOffset() < gap.toOffset()) {
                     buffer.error = new ClientException(gap);
+                }
+            } else if (news instanceof ClientException error
+                    && error.unreadable().isPresent()) {
+                Message message = error.unreadable().get();
+                PartitionBuffer buffer = buffers.get(message.topicPartition());
+                if (buffer != null && buffer.nextOffset() == message.offset()) {
+                    LOG.warn(
+                            "A consumer of {} gets an error until it seeks past one message. {}",
+                            app.name(),
+                            error.getMessage());
+                    buffer.error = new CorruptRecordException(error.getMessage());
                 }
             } else if (news instanceof ClientException error && error.position().isPresent()) {
                 LOG.error(

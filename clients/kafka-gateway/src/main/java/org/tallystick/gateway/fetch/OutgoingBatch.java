@@ -55,7 +55,7 @@ final class OutgoingBatch {
         }
         // Not through the message, which would keep what it has unpacked.
         try {
-            return add(Content.decode(message.record()), verified, message.timeMillis());
+            return add(message.decode(), verified, message.timeMillis());
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
             marked.add(new RecordHeader(VerifiedHeaders.UNDECODABLE, (byte[]) null));

@@ -18,9 +18,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.VerifiedHeaders;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.proof.SliceProof;
 
 /**
@@ -96,7 +94,7 @@ final class EarlierEpoch {
                 batch,
                 arrivedAtMillis,
                 batch.contents().stream()
-                        .map(content -> Records.hashOf(content.encode(PublisherOptions.DEFAULT.compression())))
+                        .map(content -> content.encode(PublisherOptions.DEFAULT.compression()))
                         .toList());
         // Any two slices of one batch that follow each other count for more than 1 MiB.
         int slices = RecentBatches.IN_FLIGHT * (1 + 2 * largestBatchBytes / Limits.MIB) + 1;
@@ -165,7 +163,7 @@ final class EarlierEpoch {
                         throw new CompletionException(error);
                     }
                     SliceProof slice = conflict.evidence().orElseThrow();
-                    int found = sought.indexIn(conflict.recordHashes());
+                    int found = sought.indexIn(conflict);
                     if (found >= 0) {
                         throw new UnknownServerException(
                                 "The log holds the first records of this batch, or all of them, from offset "
@@ -202,25 +200,26 @@ final class EarlierEpoch {
                         + " make that rarer.");
     }
 
-    /** @param hashes of the batch's records */
-    private record Sought(IncomingBatch batch, long arrivedAtMillis, List<Digest> hashes) {
+    /** @param records the batch's, encoded */
+    private record Sought(IncomingBatch batch, long arrivedAtMillis, List<byte[]> records) {
         /**
          * Where in a logged slice the batch begins, or -1. The Java client renumbers whole batches. librdkafka gives up record by
          * record, and cuts what is left into new batches, and so may a client that gives no name.
          */
-        int indexIn(List<Digest> logged) {
+        int indexIn(ClientException conflict) {
+            int logged = conflict.recordHashes().size();
             if (batch.sender() == ClientSoftware.JAVA) {
-                return logged.size() <= hashes.size() && beginsAt(0, logged) ? 0 : -1;
+                return logged <= records.size() && beginsAt(0, conflict) ? 0 : -1;
             }
-            return IntStream.range(0, logged.size())
-                    .filter(index -> beginsAt(index, logged))
+            return IntStream.range(0, logged)
+                    .filter(index -> beginsAt(index, conflict))
                     .findFirst()
                     .orElse(-1);
         }
 
-        private boolean beginsAt(int index, List<Digest> logged) {
-            int shared = Math.min(logged.size() - index, hashes.size());
-            return logged.subList(index, index + shared).equals(hashes.subList(0, shared));
+        private boolean beginsAt(int index, ClientException conflict) {
+            int shared = Math.min(conflict.recordHashes().size() - index, records.size());
+            return IntStream.range(0, shared).allMatch(i -> conflict.evidenceHolds(index + i, records.get(i)));
         }
     }
 }

@@ -87,16 +87,17 @@ record PinnedBatch(
         }
         long offset =
                 holder.firstOffset() + firstSequence + index - holder.header().firstSequence();
-        return client.receiptAt(partition, offset).thenCompose(found -> {
-            Content logged = found.orElseThrow(
-                            () -> ClientException.outcomeUnknown("The record under its number cannot be read"))
-                    .content();
-            if (!arrival.mayHaveHad(index, logged.timestampMillis())) {
-                return CompletableFuture.completedFuture(outcome);
-            }
-            PinnedBatch again = restamped(index, logged.timestampMillis());
-            return again.send().thenCompose(next -> again.readAndRestamp(arrival, next, index));
-        });
+        return client.receiptAt(partition, offset)
+                .thenCompose(found -> client.open(found.orElseThrow(
+                        () -> ClientException.outcomeUnknown("The record under its number cannot be read"))))
+                .thenCompose(receipt -> {
+                    Content logged = receipt.content();
+                    if (!arrival.mayHaveHad(index, logged.timestampMillis())) {
+                        return CompletableFuture.completedFuture(outcome);
+                    }
+                    PinnedBatch again = restamped(index, logged.timestampMillis());
+                    return again.send().thenCompose(next -> again.readAndRestamp(arrival, next, index));
+                });
     }
 
     private static @Nullable SliceProof conflictIn(BatchOutcome outcome) {

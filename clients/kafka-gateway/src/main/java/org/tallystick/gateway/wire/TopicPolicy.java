@@ -12,14 +12,16 @@ import org.tallystick.ledger.governance.Topic;
  * @param commonTopics the common names that it serves although another member owns them, or {@link #ALL}
  * @param publishers those of a new topic whose creator names none, by user or for {@link #ALL}. Without an entry they are the member's apps
  * @param readers likewise
+ * @param encrypts whether every new topic is encrypted
  */
-public record TopicPolicy(Set<String> commonTopics, Map<String, AppSet> publishers, Map<String, AppSet> readers) {
+public record TopicPolicy(
+        Set<String> commonTopics, Map<String, AppSet> publishers, Map<String, AppSet> readers, boolean encrypts) {
     public static final String ALL = "*";
 
-    public static final TopicPolicy DEFAULT = new TopicPolicy(Set.of(), Map.of(), Map.of());
+    public static final TopicPolicy DEFAULT = new TopicPolicy(Set.of(), Map.of(), Map.of(), false);
 
     /** For an exchange whose members are all one person's. */
-    public static final TopicPolicy ALL_COMMON_TOPICS = new TopicPolicy(Set.of(ALL), Map.of(), Map.of());
+    public static final TopicPolicy ALL_COMMON_TOPICS = new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false);
 
     public TopicPolicy {
         commonTopics = Set.copyOf(commonTopics);

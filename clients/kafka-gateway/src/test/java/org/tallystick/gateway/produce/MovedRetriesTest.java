@@ -42,6 +42,7 @@ class MovedRetriesTest implements MovedRetries.Store {
             Retention.DEFAULT,
             false,
             false,
+            false,
             "customs",
             new Access(AppSet.NOBODY, AppSet.NOBODY),
             false);

@@ -15,8 +15,8 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 
 class ProducerStateTest {
-    private static final Topic ORDERS =
-            new Topic("orders", 1, 1, List.of(0), 1, Retention.DEFAULT, false, false, "customs", Access.OPEN, false);
+    private static final Topic ORDERS = new Topic(
+            "orders", 1, 1, List.of(0), 1, Retention.DEFAULT, false, false, false, "customs", Access.OPEN, false);
 
     /** It has no IDs and nowhere to store runs, so a batch that it tried to send would fail with another error. */
     @SuppressWarnings("NullAway")

@@ -22,7 +22,9 @@ public final class Sha256 {
         MOTION,
         SEQUENCE_ROWS,
         SEQUENCE_TABLE,
-        RECOVERY
+        RECOVERY,
+        TOPIC_KEY,
+        MESSAGE_KEY
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

@@ -21,6 +21,10 @@ public enum SignaturePurpose {
     CREDENTIAL("credential"),
     /** A member's word that it agrees to a roster. */
     ROSTER("roster"),
+    /** A member's word that an encryption key is its own. */
+    ENCRYPTION_KEY("encryption-key"),
+    /** An owner's word on who reads its encrypted topic. */
+    KEY_GRANT("key-grant"),
     /** A node's or app's word that a TLS key is its own. */
     TLS_KEY("tls-key");
 

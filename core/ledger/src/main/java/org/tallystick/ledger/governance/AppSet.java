@@ -102,7 +102,7 @@ public final class AppSet implements Encodable {
     }
 
     /** The members that it names. */
-    Stream<String> members() {
+    public Stream<String> members() {
         return isEveryone
                 ? Stream.empty()
                 : entries().stream().map(AppSet::memberIn).distinct().sorted();

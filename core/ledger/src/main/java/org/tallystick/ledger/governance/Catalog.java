@@ -55,6 +55,7 @@ public final class Catalog implements EndedRows.Decisions {
     private final RecoveryLog recoveries = new RecoveryLog();
     private final PublisherRules publisherRules = new PublisherRules();
     private final RowStock rowStock = new RowStock(this);
+    private final KeyRegistry keys = new KeyRegistry(this);
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
     /** The chain hash at each height that {@link #revisedAtHeight} has had. */
@@ -125,6 +126,8 @@ public final class Catalog implements EndedRows.Decisions {
             case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
             case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
             case AssignRows.TYPE -> parse(record, AssignRows::read, command -> rowStock.apply(command, app));
+            case KeyAnnouncement.TYPE -> parse(record, KeyAnnouncement::read, keys::add);
+            case KeyGrant.TYPE -> parse(record, KeyGrant::read, grant -> keys.add(grant, app));
             default -> "it is no governance command";
         };
     }
@@ -142,7 +145,7 @@ public final class Catalog implements EndedRows.Decisions {
 
     /**
      * The log is kept for ever, so a slice's records must be short. One of them may be long if the members have signed it, or if
-     * it is a courier's proposal to change a seat, which lists a node for each group.
+     * it is a courier's proposal to change a seat, which lists a node for each group, or if it holds keys of encrypted topics.
      */
     public static boolean isTooLong(Slice slice, Roster roster) {
         AppId app = slice.header().publisher().app();
@@ -154,6 +157,9 @@ public final class Catalog implements EndedRows.Decisions {
                 .filter(record -> record.length >= excess)
                 .toList();
         if (Courier.is(app) && longEnough.stream().anyMatch(OpenMotion::isSeatChange)) {
+            return false;
+        }
+        if (longEnough.stream().anyMatch(KeyRegistry::mayBeLong)) {
             return false;
         }
         return longEnough.stream()
@@ -286,6 +292,10 @@ public final class Catalog implements EndedRows.Decisions {
 
     public RowStock rowStock() {
         return rowStock;
+    }
+
+    public KeyRegistry keys() {
+        return keys;
     }
 
     public Decisions decisions() {

@@ -27,6 +27,9 @@ import org.tallystick.ledger.roster.Roster;
  * @param publishers if null, the client that sends the command lists the owner's apps: see {@link #ownedBy}
  * @param readers likewise
  * @param isCompacted a mark for Kafka's tools that the last record of each key is what counts. Nodes keep the others too
+ * @param isEncrypted whether clients seal its records, under keys that its owner hands out in a {@link KeyGrant}. It is off by default,
+ *     because a member that loses its authority key then loses the messages too. Turn it on if other members must not read them. See
+ *     journal/encrypted-topics.md
  */
 public record CreateTopic(
         String name,
@@ -36,7 +39,8 @@ public record CreateTopic(
         int spread,
         @Nullable AppSet publishers,
         @Nullable AppSet readers,
-        boolean isCompacted)
+        boolean isCompacted,
+        boolean isEncrypted)
         implements Change {
     public static final int MAX_PARTITIONS = 10_000;
 
@@ -44,6 +48,7 @@ public record CreateTopic(
 
     private static final int CHECKS_SIGNATURES = 1;
     private static final int COMPACTED = 2;
+    private static final int ENCRYPTED = 4;
 
     public CreateTopic {
         Names.require(name);
@@ -61,7 +66,7 @@ public record CreateTopic(
             int spread,
             @Nullable AppSet publishers,
             @Nullable AppSet readers) {
-        this(name, partitionCount, retention, checksSignatures, spread, publishers, readers, false);
+        this(name, partitionCount, retention, checksSignatures, spread, publishers, readers, false, false);
     }
 
     public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread) {
@@ -95,7 +100,14 @@ public record CreateTopic(
                 spread,
                 access.publishers(),
                 access.readers(),
-                isCompacted);
+                isCompacted,
+                isEncrypted);
+    }
+
+    /** The same topic, whose messages only its owner and its readers' members can open. */
+    public CreateTopic encrypted() {
+        return new CreateTopic(
+                name, partitionCount, retention, checksSignatures, spread, publishers, readers, isCompacted, true);
     }
 
     /** As a client sends it: each list that was left out has the owner's apps alone. */
@@ -133,6 +145,7 @@ public record CreateTopic(
                 && topic.retention().equals(retention)
                 && topic.checksSignatures() == checksSignatures
                 && topic.isCompacted() == isCompacted
+                && topic.isEncrypted() == isEncrypted
                 && topic.groups().size() <= spread
                 && topic.access().equals(accessFor(owner));
     }
@@ -145,7 +158,7 @@ public record CreateTopic(
 
     @Override
     public int level() {
-        return isCompacted ? FormatLevel.SECOND : retention.level();
+        return isCompacted || isEncrypted ? FormatLevel.SECOND : retention.level();
     }
 
     @Override
@@ -159,7 +172,7 @@ public record CreateTopic(
         int partitionCount = in.u32();
         Retention retention = Retention.read(in);
         int flags = in.u8();
-        MalformedException.require(flags <= (CHECKS_SIGNATURES | COMPACTED), "a topic has an unknown flag");
+        MalformedException.require(flags <= (CHECKS_SIGNATURES | COMPACTED | ENCRYPTED), "a topic has an unknown flag");
         return new CreateTopic(
                 name,
                 partitionCount,
@@ -168,7 +181,8 @@ public record CreateTopic(
                 in.u16(),
                 in.optional(AppSet::read),
                 AppSet.read(in),
-                (flags & COMPACTED) != 0);
+                (flags & COMPACTED) != 0,
+                (flags & ENCRYPTED) != 0);
     }
 
     @Override
@@ -177,7 +191,9 @@ public record CreateTopic(
                 .string(name)
                 .u32(partitionCount)
                 .put(retention)
-                .u8((checksSignatures ? CHECKS_SIGNATURES : 0) | (isCompacted ? COMPACTED : 0))
+                .u8((checksSignatures ? CHECKS_SIGNATURES : 0)
+                        | (isCompacted ? COMPACTED : 0)
+                        | (isEncrypted ? ENCRYPTED : 0))
                 .u16(spread)
                 .optional(publishers)
                 .put(loggedReaders());

@@ -23,6 +23,10 @@ public record SetAccess(String topic, Right right, AppSet apps) implements Chang
         return catalog.withMembers(
                 apps.members(),
                 () -> catalog.withTopic(topic, found -> {
+                    if (right == Right.READ && found.isEncrypted()) {
+                        return ChangeEffect.impossible("the topic is encrypted, so only " + found.owner()
+                                + " can change its readers, with `tally topic readers`");
+                    }
                     AppSet before = found.access().of(right);
                     return ChangeEffect.of(
                             !found.isCommon() && apps.isWithin(before) ? found.owner() : null,

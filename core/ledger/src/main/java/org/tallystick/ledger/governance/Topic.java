@@ -13,6 +13,7 @@ import org.tallystick.ledger.log.Retention;
  * @param createdAtHeight the height of the governance batch that created it
  * @param checksSignatures see {@link CreateTopic}
  * @param isCompacted likewise
+ * @param isEncrypted likewise
  * @param owner the name of the member that it counts against
  * @param isDeleted if so, it is closed to all and keeps nothing. Its name stays taken for ever.
  */
@@ -25,6 +26,7 @@ public record Topic(
         Retention retention,
         boolean checksSignatures,
         boolean isCompacted,
+        boolean isEncrypted,
         String owner,
         Access access,
         boolean isDeleted) {
@@ -41,7 +43,7 @@ public record Topic(
     public String terms() {
         return partitionCount + (partitionCount == 1 ? " partition" : " partitions") + " and retention "
                 + Amounts.of(retention) + (checksSignatures ? " (all signatures checked)" : "")
-                + (isCompacted ? " (marked as compacted)" : "")
+                + (isCompacted ? " (marked as compacted)" : "") + (isEncrypted ? " (encrypted)" : "")
                 + (groups.size() > 1 ? ", in " + groups.size() + " groups" : "")
                 + ", for the publishers " + access.publishers() + " and the readers " + access.readers();
     }
@@ -91,6 +93,7 @@ public record Topic(
                 kept,
                 checksSignatures,
                 isCompacted,
+                isEncrypted,
                 owner,
                 rights,
                 isGone);

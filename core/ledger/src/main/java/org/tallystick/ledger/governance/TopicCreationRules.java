@@ -144,7 +144,7 @@ public final class TopicCreationRules {
         String terms = command.partitionCount() + " partitions over at most " + command.spread() + " groups, retention "
                 + Amounts.of(command.retention()) + ", publishers " + access.publishers() + ", readers "
                 + access.readers() + (command.checksSignatures() ? ", all signatures checked" : "")
-                + (command.isCompacted() ? ", marked as compacted" : "");
+                + (command.isCompacted() ? ", marked as compacted" : "") + (command.isEncrypted() ? ", encrypted" : "");
         return catalog.withMembers(
                 Stream.concat(access.publishers().members(), access.readers().members()),
                 () -> ChangeEffect.of(

@@ -82,6 +82,11 @@ final class TopicTable {
         }
     }
 
+    /** Whether a checkpoint has made its partition IDs final. */
+    boolean isPlaced(Topic topic) {
+        return unplaced.stream().noneMatch(waiting -> waiting.latest().name().equals(topic.name()));
+    }
+
     private int placedCount() {
         return byName.size() - unplaced.size();
     }
@@ -103,6 +108,7 @@ final class TopicTable {
                 command.retention(),
                 command.checksSignatures(),
                 command.isCompacted(),
+                command.isEncrypted(),
                 owner,
                 command.accessFor(owner),
                 false);

@@ -205,4 +205,15 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
         return new SeatHistory(
                 founders, Stream.concat(amendments.stream(), Stream.of(next)).toList());
     }
+
+    /** The authority keys that the member of this name has had, oldest first. A name is never used twice. */
+    public List<VerifyingKey> authoritiesOf(String member) {
+        return Stream.concat(
+                        founders.stream(),
+                        amendments.stream().map(next -> next.change().holder()))
+                .filter(holder -> holder.name().equals(member))
+                .map(Member::authority)
+                .distinct()
+                .toList();
+    }
 }

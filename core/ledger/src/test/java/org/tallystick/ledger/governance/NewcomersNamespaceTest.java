@@ -135,7 +135,7 @@ class NewcomersNamespaceTest {
                 .isEmpty();
         assertThat(log(THIEF, new CreateTopic("least", 1, new Retention(2000, 2000, 1000))))
                 .hasSize(1);
-        assertThat(log(THIEF, new CreateTopic("table", 1, Retention.FOREVER, false, 1, null, null, true)))
+        assertThat(log(THIEF, new CreateTopic("table", 1, Retention.FOREVER, false, 1, null, null, true, false)))
                 .hasSize(1);
         assertThat(catalog.topics()).map(Topic::name).containsExactly("Customs.releases");
     }

@@ -442,6 +442,11 @@ public final class GovernanceReader implements RouteUser {
         }
     }
 
+    /** The last recovery that the members have proved, which the log may have yet to state. */
+    long knownRecovery() {
+        return log.knownRecovery();
+    }
+
     long height() {
         return log.height();
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
@@ -38,6 +39,7 @@ public final class TopicDirectory {
 
     public final GovernanceReader governance;
     public final DenialChecker denials;
+    public final KeyHolder keyHolder;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -51,6 +53,9 @@ public final class TopicDirectory {
     /** By its first partition, the last recovery as of which a quorum has shown a topic not to be lost. */
     private final Map<Integer, Integer> confirmed = new HashMap<>(2);
 
+    /** Of the encrypted topics in use, by first partition. */
+    private final Map<Integer, KeyWatch> keyWatches = new HashMap<>(0);
+
     private final LostDecisionsCheck lossCheck;
 
     private final Set<String> renewing = new HashSet<>(2);
@@ -61,7 +66,8 @@ public final class TopicDirectory {
 
     private boolean isClosed;
 
-    public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes) {
+    public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, KeyHolder keyHolder) {
+        this.keyHolder = keyHolder;
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.app = app;
@@ -84,6 +90,16 @@ public final class TopicDirectory {
 
     private boolean isConfirmed(Topic topic) {
         return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery() && !lossCheck.isOutdated();
+    }
+
+    /** For an encrypted topic that {@link #find} has found. */
+    public KeyWatch keysOf(Topic topic) {
+        return Objects.requireNonNull(keyWatches.get(topic.firstPartition()));
+    }
+
+    /** The client has changed a topic's keys itself. */
+    public void learnKeys(Catalog catalog) {
+        keyWatches.values().forEach(watch -> watch.learn(catalog));
     }
 
     public boolean isLost(Topic topic) {
@@ -109,6 +125,21 @@ public final class TopicDirectory {
      */
     public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         findProven(name, 0, deadlineMicros, found, failed);
+    }
+
+    /** Like {@link #find}, without a deadline. For an encrypted topic it also waits until messages may be sealed. */
+    public void findForPublishing(String name, Consumer<Topic> found, Consumer<ClientException> failed) {
+        find(
+                name,
+                Scheduler.NEVER,
+                topic -> {
+                    if (topic.isEncrypted() && !keysOf(topic).maySeal()) {
+                        keysOf(topic).awaitSealing(() -> found.accept(topic), failed);
+                    } else {
+                        found.accept(topic);
+                    }
+                },
+                failed);
     }
 
     /**
@@ -342,7 +373,19 @@ public final class TopicDirectory {
         /** Returns false if the look-up goes on. */
         private boolean conclude(Catalog catalog) {
             if (isAnsweredBy(catalog) && end()) {
-                found.accept(use(catalog.topic(name).orElseThrow(), catalog));
+                Topic topic = catalog.topic(name).orElseThrow();
+                Topic before = used.get(name);
+                if (before != null
+                        && before.isEncrypted()
+                        && !(topic.isEncrypted() && topic.owner().equals(before.owner()))) {
+                    failed.accept(
+                            new ClientException(
+                                    Failure.NO_KEY,
+                                    "The name " + name + " was that of an encrypted topic of " + before.owner()
+                                            + ", which a recovery has lost. The topic that has it now is not encrypted, or is another member's, so this client will not use it."));
+                } else {
+                    found.accept(use(topic, catalog));
+                }
             }
             return isOver;
         }
@@ -384,6 +427,13 @@ public final class TopicDirectory {
         used.put(topic.name(), topic);
         lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
+        if (topic.isEncrypted()) {
+            keyWatches
+                    .computeIfAbsent(
+                            topic.firstPartition(),
+                            any -> new KeyWatch(scheduler, governance, this::follower, keyHolder, topic, catalog))
+                    .learn(catalog);
+        }
         return topic;
     }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.metadata.KeyWatch;
 import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.OutgoingRecord;
 import org.tallystick.client.model.ClientException;
@@ -24,11 +25,18 @@ public final class PendingMessage extends OutgoingRecord {
 
     final String topic;
     final @Nullable Integer partition;
-    final @Nullable Integer keyHash;
+
+    /** The key that picks its partition, if one does. */
+    final byte @Nullable [] key;
+
     final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     long acceptedAtMicros;
     long loggedAtHeight;
     long loggedInRecovery;
+
+    /** Null unless its topic is encrypted. */
+    @Nullable
+    KeyWatch keyWatch;
 
     /** Takes it out of the queue that holds it. It returns false if the message is in a slice, and so may be logged. */
     Predicate<PendingMessage> withdrawal = message -> false;
@@ -39,15 +47,15 @@ public final class PendingMessage extends OutgoingRecord {
     private @Nullable KnownRecovery known;
 
     PendingMessage(
-            String topic,
-            @Nullable Integer partition,
-            @Nullable Integer keyHash,
-            @Nullable Long sequence,
-            byte[] record) {
+            String topic, @Nullable Integer partition, byte @Nullable [] key, @Nullable Long sequence, byte[] record) {
         super(record, sequence);
         this.topic = topic;
         this.partition = partition;
-        this.keyHash = keyHash;
+        this.key = key;
+    }
+
+    static int kafkaHashOf(byte[] key) {
+        return MurmurHash2.hash32(key, key.length, KAFKA_HASH_SEED) & Integer.MAX_VALUE;
     }
 
     void onSignedAhead(int recovery, KnownRecovery ofItsGroup) {
@@ -63,11 +71,10 @@ public final class PendingMessage extends OutgoingRecord {
     /** Copies what it needs, so the message's arrays may be reused. Throws a {@link ClientException} if too large. */
     public static PendingMessage of(OutgoingMessage message, Compression compression) {
         byte[] key = message.content().key();
-        Integer keyHash = key == null ? null : MurmurHash2.hash32(key, key.length, KAFKA_HASH_SEED) & Integer.MAX_VALUE;
         return new PendingMessage(
                 message.topic(),
                 message.partition(),
-                keyHash,
+                key == null || message.partition() != null ? null : key.clone(),
                 message.sequence(),
                 message.content().encode(compression));
     }

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
@@ -25,6 +26,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
@@ -112,7 +114,8 @@ public final class PublisherEngine {
         if (stoppedBy == null
                 && lastTopic != null
                 && lastTopic.name().equals(message.topic)
-                && !topics.isLost(lastTopic)) {
+                && !topics.isLost(lastTopic)
+                && (!lastTopic.isEncrypted() || mayGoAtOnce(lastTopic))) {
 
             assign(lastTopic, message);
             return message.receipt;
@@ -120,7 +123,7 @@ public final class PublisherEngine {
         Topic topic = topics.known(message.topic);
         if (stoppedBy != null) {
             results.fail(message, stoppedBy);
-        } else if (topic == null || topics.isLost(topic) || awaitingTopic.containsKey(message.topic)) {
+        } else if (topic == null || topics.isLost(topic) || !mayGoAtOnce(topic)) {
             Deque<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, this::lookUp);
             waiting.add(message);
             message.withdrawal = waiting::remove;
@@ -129,6 +132,11 @@ public final class PublisherEngine {
             assign(topic, message);
         }
         return message.receipt;
+    }
+
+    private boolean mayGoAtOnce(Topic topic) {
+        return !awaitingTopic.containsKey(topic.name())
+                && (!topic.isEncrypted() || topics.keysOf(topic).maySeal());
     }
 
     /** The height of the batch that holds a command, and the last recovery before that was certified. */
@@ -161,9 +169,8 @@ public final class PublisherEngine {
 
     private void lookUp(String name, Deque<PendingMessage> waiting) {
         long startMicros = scheduler.now();
-        topics.find(
+        topics.findForPublishing(
                 name,
-                Scheduler.NEVER,
                 topic -> {
                     awaitingTopic.remove(name);
                     for (PendingMessage message; (message = waiting.poll()) != null; ) {
@@ -185,9 +192,23 @@ public final class PublisherEngine {
     }
 
     private void assign(Topic topic, PendingMessage message) {
-        int index = message.partition != null
-                ? message.partition
-                : (message.keyHash != null ? message.keyHash : stickyChoice()) % topic.partitionCount();
+        TopicKeys keys = null;
+        if (topic.isEncrypted()) {
+            // Every message of a topic passes here before a sender has it, so none leaves unsealed.
+            message.keyWatch = topics.keysOf(topic);
+            keys = message.keyWatch.keys();
+            if (!message.sealWith(keys)) {
+                results.fail(
+                        message,
+                        new ClientException(
+                                Failure.TOO_LARGE,
+                                "The message was not published. Encryption adds " + SealedRecord.OVERHEAD_BYTES
+                                        + " bytes, which makes it, or one that was sent with it, too large."));
+                return;
+            }
+        }
+        int index =
+                message.partition != null ? message.partition : choiceFor(message.key, keys) % topic.partitionCount();
         if (index < topic.partitionCount()) {
             int group = topic.groupOf(index);
             if (lastSender == null || group != lastGroup) {
@@ -198,6 +219,13 @@ public final class PublisherEngine {
         } else {
             results.fail(message, TopicDirectory.noSuchPartition(topic, index));
         }
+    }
+
+    private int choiceFor(byte @Nullable [] key, @Nullable TopicKeys keys) {
+        if (key == null) {
+            return stickyChoice();
+        }
+        return keys == null ? PendingMessage.kafkaHashOf(key) : keys.hashOf(key);
     }
 
     /** Messages without a key that come together go to one partition, where they share a slice. */

@@ -59,6 +59,9 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     public void acknowledge(PendingMessage message, LoggedRecord logged) {
         suspectedCause = null;
         release(message);
+        if (message.keyWatch != null) {
+            message.keyWatch.onLogged(logged, message.acceptedAtMicros, message.isPinned());
+        }
         if (untold.remove(message)) {
             // The governance log is no topic, so a command gets only its height.
             boolean isCommand = logged.batch().partition() == Catalog.GOVERNANCE_PARTITION;

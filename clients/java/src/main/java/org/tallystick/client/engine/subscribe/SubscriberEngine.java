@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.metadata.KeyWatch;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Routes;
@@ -36,8 +37,11 @@ import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.RecordOrigin;
+import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.wire.QueryError;
@@ -50,7 +54,8 @@ public final class SubscriberEngine {
             Assignment assignment,
             @Nullable MessageIterator messages,
             @Nullable Gap gap,
-            @Nullable ClientException error) {}
+            @Nullable ClientException error,
+            long cameAtMicros) {}
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -72,6 +77,11 @@ public final class SubscriberEngine {
     private final Consumer<SubscriberEngine> onClosed;
     private boolean isPaused;
     private boolean isClosed;
+
+    /** The next message of the backlog's first item, while its key is being fetched and until it is handed over. */
+    private @Nullable Message held;
+
+    private boolean awaitsKey;
 
     public SubscriberEngine(
             Scheduler scheduler,
@@ -283,8 +293,9 @@ public final class SubscriberEngine {
 
     /** True if a partition that is not paused has stopped with an error, or waits to learn whether it has diverged. */
     public boolean isHeldUp() {
-        return assignments.values().stream()
-                .anyMatch(one -> one.isActive() && (one.isStopped || one.divergence != null));
+        return awaitsKey
+                || assignments.values().stream()
+                        .anyMatch(one -> one.isActive() && (one.isStopped || one.divergence != null));
     }
 
     /** Stays connected, hands over nothing, and lets the member's credit run out. */
@@ -301,16 +312,16 @@ public final class SubscriberEngine {
     }
 
     boolean isPaused() {
-        return isPaused;
+        return isPaused || awaitsKey;
     }
 
     void enqueue(Assignment assignment, MessageIterator messages) {
-        backlog.add(new Item(assignment, messages, null, null));
+        backlog.add(new Item(assignment, messages, null, null, scheduler.now()));
         drain.request();
     }
 
     void enqueue(Assignment assignment, Gap gap) {
-        backlog.add(new Item(assignment, null, gap, null));
+        backlog.add(new Item(assignment, null, gap, null, scheduler.now()));
         drain.request();
     }
 
@@ -338,7 +349,7 @@ public final class SubscriberEngine {
     void stop(Assignment assignment, ClientException error) {
         assignment.isStopped = true;
         assignment.fetcher.remove(assignment);
-        backlog.add(new Item(assignment, null, null, error));
+        backlog.add(new Item(assignment, null, null, error, scheduler.now()));
         drain.request();
     }
 
@@ -347,7 +358,7 @@ public final class SubscriberEngine {
             handOver();
         } finally {
             // Whatever the handler has thrown, the rest must not wait for another delivery.
-            if (!isPaused && !backlog.isEmpty()) {
+            if (!isPaused() && !backlog.isEmpty()) {
                 drain.request();
             }
         }
@@ -355,8 +366,15 @@ public final class SubscriberEngine {
 
     private void handOver() {
         ClientException lastError = null;
-        for (Item item; !isPaused && (item = backlog.peek()) != null; ) {
-            Message message = item.messages != null && item.assignment.isActive() ? item.messages.next() : null;
+        for (Item item; !isPaused() && (item = backlog.peek()) != null; ) {
+            Message message = item.messages != null && item.assignment.isActive()
+                    ? (held != null ? held : item.messages.next())
+                    : null;
+            held = null;
+            if (message != null && item.assignment.topic.isEncrypted()) {
+                handOverSealed(item, message);
+                continue;
+            }
             if (message != null) {
                 item.assignment.resumeAt = message.positionAfter();
                 handler.onMessage(message);
@@ -375,6 +393,47 @@ public final class SubscriberEngine {
                 handler.onError(item.error);
             }
         }
+    }
+
+    /** Nothing of an encrypted topic reaches the handler as a message unless it has been opened. */
+    private void handOverSealed(Item item, Message message) {
+        Assignment assignment = item.assignment;
+        KeyWatch watch = topics.keysOf(assignment.topic);
+        byte[] plain;
+        try {
+            SealedRecord record = message.sealedRecord();
+            if (!watch.isSettled(record, item.cameAtMicros)) {
+                held = message;
+                awaitKey(assignment, watch, record);
+                return;
+            }
+            var origin = new RecordOrigin(assignment.cursor.partition, message.publisher(), message.sequence());
+            plain = record.open(watch.keys().messageKey(record, origin), origin);
+        } catch (MalformedException e) {
+            assignment.resumeAt = message.positionAfter();
+            handler.onUnreadable(
+                    new ClientException(message.openedAs(new byte[0]), Objects.requireNonNull(e.getMessage())));
+            return;
+        }
+        assignment.resumeAt = message.positionAfter();
+        handler.onMessage(message.openedAs(plain));
+    }
+
+    private void awaitKey(Assignment assignment, KeyWatch watch, SealedRecord record) {
+        awaitsKey = true;
+        watch.awaitKey(record, assignment.fetcher.route.group, Scheduler.NEVER, assignment::isActive, error -> {
+            awaitsKey = false;
+            if (error != null && assignment.isActive()) {
+                held = null;
+                assignment.hasDropped = true;
+                backlog.removeIf(item -> item.assignment.equals(assignment));
+                stop(assignment, error);
+            }
+            drain.request();
+            if (!isPaused) {
+                fetchersByGroup.values().forEach(Fetcher::onResumed);
+            }
+        });
     }
 
     public void close() {

@@ -1,8 +1,13 @@
 package org.tallystick.client.engine.verify;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.RecordOrigin;
+import org.tallystick.client.model.RecordSealer;
+import org.tallystick.client.model.SealedRecord;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 
 /** What a {@link Sequencer} knows of a message. */
@@ -12,10 +17,20 @@ public abstract class OutgoingRecord {
 
     /** The runs that the application has sent together. */
     private static final class Call {
+        private final List<? extends OutgoingRecord> records;
         private @Nullable ClientException conflict;
+
+        Call(List<? extends OutgoingRecord> records) {
+            this.records = records;
+        }
     }
 
-    final byte[] bytes;
+    /** As the application gave it. Only {@link #seal} lets it out. */
+    private final byte[] bytes;
+
+    private RecordSealer sealer = RecordSealer.NONE;
+    private int sealingBytes;
+    private byte @Nullable [] sealed;
 
     /** Null unless the application chose the number. */
     final @Nullable Long sequence;
@@ -30,7 +45,10 @@ public abstract class OutgoingRecord {
 
     /** Divides new records into as few runs as slices can hold. */
     protected static void keepTogether(List<? extends OutgoingRecord> records) {
-        var call = new Call();
+        var call = new Call(records);
+        for (OutgoingRecord record : records) {
+            record.run = null;
+        }
         for (int from = 0, to = 0; from < records.size(); from = to) {
             int bytes = 0;
             do {
@@ -43,6 +61,50 @@ public abstract class OutgoingRecord {
                 record.run = run;
             }
         }
+    }
+
+    /**
+     * Has it sealed when it gets its number. That makes it longer, so the records that were sent with it are divided into runs again.
+     *
+     * @return false if it, or one of those, would then be too large
+     */
+    public final boolean sealWith(RecordSealer topicsSealer) {
+        if (sealingBytes > 0) {
+            return true;
+        }
+        List<? extends OutgoingRecord> all = run == null ? List.of(this) : run.call.records;
+        for (OutgoingRecord record : all) {
+            if (record.bytes.length > Limits.MAX_RECORD_BYTES - SealedRecord.OVERHEAD_BYTES) {
+                return false;
+            }
+        }
+        for (OutgoingRecord record : all) {
+            record.sealer = topicsSealer;
+            record.sealingBytes = SealedRecord.OVERHEAD_BYTES;
+        }
+        if (run != null) {
+            keepTogether(all);
+        }
+        return true;
+    }
+
+    final byte[] seal(RecordOrigin origin) {
+        sealed = sealer.seal(origin, bytes);
+        return sealed;
+    }
+
+    /** As its present slice holds it. */
+    final byte[] sealed() {
+        return Objects.requireNonNull(sealed);
+    }
+
+    /** The logged record with that hash, if it is this message. Otherwise null. */
+    final byte @Nullable [] match(RecordOrigin origin, Digest logged) {
+        return sealer.match(origin, bytes, logged);
+    }
+
+    final RecordSealer sealer() {
+        return sealer;
     }
 
     public final int sizeBytes() {
@@ -77,7 +139,7 @@ public abstract class OutgoingRecord {
 
     /** What a slice needs room for, to take this record and the rest of its run. */
     final int bytesInSlice() {
-        return run == null ? Integer.BYTES + bytes.length : run.bytes;
+        return run == null ? Integer.BYTES + bytes.length + sealingBytes : run.bytes;
     }
 
     final int recordsInSlice() {

@@ -4,6 +4,7 @@ import java.time.Instant;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.RecordSealer;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.FinalSequenceProof;
@@ -32,13 +33,14 @@ final class PublishErrors {
                 proof);
     }
 
-    static ClientException conflict(long sequence, long offset, ToClient.Logged holder) {
+    static ClientException conflict(long sequence, long offset, ToClient.Logged holder, RecordSealer sealer) {
         return ClientException.conflict(
                 "Sequence number " + sequence + " already holds different bytes, at offset " + offset
                         + ". This message was not published."
                         + " A resend must repeat the original exactly; a new message needs a new number.",
                 holder.proof(),
-                holder.recordHashes());
+                holder.recordHashes(),
+                sealer);
     }
 
     static ClientException notCompared() {

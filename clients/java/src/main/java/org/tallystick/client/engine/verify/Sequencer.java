@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
@@ -337,7 +337,9 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         long sequence = first.sequence == null ? nextSequence : first.sequence;
         var bodies = new ArrayList<byte[]>(messages.size());
-        messages.forEach(message -> bodies.add(message.bytes));
+        for (M message : messages) {
+            bodies.add(message.seal(new RecordOrigin(partition, publisher, sequence + bodies.size())));
+        }
         Records records = Records.of(bodies);
         // It may be denied, and must then stay out even if a recovery loses the message that has its number.
         long previousSession = isTaken ? SliceHeader.NO_SESSION : sessionBefore(sequence);
@@ -499,7 +501,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         for (int i = 0; i < slice.messages.size(); i++) {
             M message = slice.messages.get(i);
             MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
-            results.acknowledge(message, new LoggedRecord(message.bytes, path, proof));
+            results.acknowledge(message, new LoggedRecord(message.sealed(), path, proof));
         }
         listener.onSettled(slice, true);
     }
@@ -508,16 +510,19 @@ public final class Sequencer<M extends OutgoingRecord> {
     private boolean settlePinned(InFlightSlice<M> slice, ToClient.Logged holder) {
         SliceProof proof = holder.proof();
         var tree = new MerkleTree(holder.recordHashes());
-        List<Digest> own = slice.records.hashes();
         int passed = slice.countBelow(proof.header().nextSequence());
         for (int i = 0; i < passed; i++) {
             M message = slice.messages.get(i);
             long sequence = slice.header.firstSequence() + i;
             int index = (int) (sequence - proof.header().firstSequence());
-            if (holder.recordHashes().get(index).equals(own.get(i))) {
-                results.acknowledge(message, new LoggedRecord(message.bytes, tree.path(index), proof));
+            byte[] same = message.match(
+                    RecordOrigin.of(proof.header(), index),
+                    holder.recordHashes().get(index));
+            if (same != null) {
+                results.acknowledge(message, new LoggedRecord(same, tree.path(index), proof));
             } else {
-                ClientException conflict = PublishErrors.conflict(sequence, proof.firstOffset() + index, holder);
+                ClientException conflict =
+                        PublishErrors.conflict(sequence, proof.firstOffset() + index, holder, message.sealer());
                 message.onConflict(conflict);
                 results.fail(message, conflict);
             }

@@ -1,0 +1,61 @@
+package org.tallystick.cli;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.tallystick.config.Keyring;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+import picocli.CommandLine.Option;
+
+/** What encrypted topics need once some member's authority key has changed. See docs/guides/encryption.md. */
+final class KeyringOptions {
+    static final String TRUST =
+            "A member's authority key that you have checked with that member. Its encryption key then counts without the signatures of its earlier keys. May be repeated.";
+
+    @Option(
+            names = "--earlier-authority",
+            paramLabel = "FILE",
+            description = "An authority key that your member had before, for its encrypted topics. May be repeated.")
+    private List<Path> earlier = new ArrayList<>();
+
+    @Option(names = "--trust-authority", paramLabel = "HEX", description = TRUST)
+    private List<String> trusted = new ArrayList<>();
+
+    /** The present key, and then the earlier ones. */
+    List<SigningKey> authorities(SigningKey present, Roster roster, int member) {
+        var keys = new ArrayList<>(List.of(present));
+        String name = roster.memberName(member);
+        for (Path file : earlier) {
+            SigningKey key = RosterCommand.readAuthority(file);
+            if (!roster.seatHistory().authoritiesOf(name).contains(key.verifyingKey())) {
+                throw new CommandException(file + " was never an authority key of " + name + ", so nothing was done.");
+            }
+            keys.add(key);
+        }
+        return keys;
+    }
+
+    Set<VerifyingKey> trusted() {
+        return parseKeys(trusted);
+    }
+
+    Keyring issue(SigningKey present, Roster roster, AppId app) {
+        return Keyring.issue(roster.exchange(), authorities(present, roster, app.member()), app)
+                .trusting(trusted());
+    }
+
+    static Set<VerifyingKey> parseKeys(List<String> keys) {
+        if (!keys.stream().allMatch(key -> key.matches("[0-9a-fA-F]{64}"))) {
+            throw new CommandException("An authority key is 64 hexadecimal digits, as in the roster.");
+        }
+        return keys.stream()
+                .map(key -> new VerifyingKey(HexFormat.of().parseHex(key)))
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,153 @@
+package org.tallystick.client.engine;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.tallystick.client.engine.keys.GrantWriter;
+import org.tallystick.client.engine.keys.TopicKeys;
+import org.tallystick.client.engine.metadata.GovernanceReader;
+import org.tallystick.client.engine.metadata.KeyWatch;
+import org.tallystick.client.engine.metadata.TopicDirectory;
+import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.SealedRecord;
+import org.tallystick.client.model.TopicCreation;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.KeyAnnouncement;
+import org.tallystick.ledger.governance.KeyGrant;
+import org.tallystick.ledger.governance.MemberKey;
+import org.tallystick.ledger.governance.Topic;
+
+/** Writes what encrypted topics need to the governance log: members' keys, and the grants of this member's topics. */
+public final class EncryptionEngine {
+    private final AdminEngine admin;
+    private final TopicDirectory topics;
+    private final Routes routes;
+
+    EncryptionEngine(AdminEngine admin, TopicDirectory topics, Routes routes) {
+        this.admin = admin;
+        this.topics = topics;
+        this.routes = routes;
+    }
+
+    public CompletableFuture<MemberKey> announce(KeyAnnouncement record) {
+        return admin.submit(
+                record,
+                "announcement",
+                catalog -> Optional.of(record).filter(catalog.keys()::holds).map(KeyAnnouncement::key),
+                catalog -> catalog.keys().objectionTo(record));
+    }
+
+    /** The keys are checked first, as a topic's name is taken for ever. A crash may leave a topic without a grant, and the next call adds that. */
+    CompletableFuture<TopicCreation> create(CreateTopic command) {
+        AppSet readers = Objects.requireNonNull(command.ownedBy(admin.member()).readers());
+        return withCatalog(catalog -> catalog.everCreated(command.name()).isPresent()
+                        ? Optional.empty()
+                        : Optional.of(new GrantWriter(topics.keyHolder, catalog, readers)))
+                .thenCompose(checked -> admin.create(command))
+                .thenCompose(creation -> find(command.name())
+                        .thenCompose(topic -> grantFirst(topic, readers))
+                        .thenApply(topic -> creation));
+    }
+
+    private CompletableFuture<Topic> grantFirst(Topic topic, AppSet readers) {
+        // Another app of the member may be creating it too.
+        Predicate<Catalog> isDone = catalog -> !catalog.keys().grantsOf(topic).isEmpty();
+        return withCatalog(catalog -> isDone.test(catalog)
+                        ? CompletableFuture.completedFuture(topic)
+                        : log(new GrantWriter(topics.keyHolder, catalog, readers).next(topic), isDone))
+                .thenCompose(logged -> logged);
+    }
+
+    public CompletableFuture<Topic> setReaders(String name, AppSet readers) {
+        return find(name)
+                .thenCompose(topic -> {
+                    if (!topic.isEncrypted() || !topic.owner().equals(admin.member())) {
+                        throw new ClientException(
+                                Failure.NO_EFFECT,
+                                "Nothing has changed: "
+                                        + (topic.isEncrypted()
+                                                ? "only " + topic.owner() + " says who reads " + name + "."
+                                                : name + " is not encrypted. See `tally propose access`."));
+                    }
+                    return withCatalog(catalog -> new GrantWriter(topics.keyHolder, catalog, readers).next(topic))
+                            .thenCompose(grant -> log(
+                                    grant,
+                                    catalog -> catalog.keys().grantsOf(topic).stream()
+                                            .anyMatch(
+                                                    logged -> logged.signature().equals(grant.signature()))));
+                })
+                .thenCompose(admin.decisionSpread()::confirm);
+    }
+
+    private CompletableFuture<Topic> log(KeyGrant grant, Predicate<Catalog> isDone) {
+        return admin.submit(
+                grant,
+                "list of readers",
+                catalog -> {
+                    topics.learnKeys(catalog);
+                    return catalog.topicOf(grant.terms().topic()).filter(topic -> isDone.test(catalog));
+                },
+                catalog -> catalog.keys().objectionTo(grant, admin.app));
+    }
+
+    /** The receipt with the key of its one message. */
+    public CompletableFuture<Receipt> open(Receipt receipt) {
+        return find(receipt.topic())
+                .thenCompose(topic -> {
+                    if (!topic.isEncrypted()) {
+                        return CompletableFuture.completedFuture(receipt);
+                    }
+                    SealedRecord record = SealedRecord.decode(ByteBuffer.wrap(receipt.record()));
+                    KeyWatch watch = topics.keysOf(topic);
+                    var ready = new CompletableFuture<TopicKeys>();
+                    if (watch.keys().lacksKeyOf(record)) {
+                        watch.awaitKey(
+                                record,
+                                topic.groupOf(receipt.partition()),
+                                routes.requestDeadline(),
+                                () -> true,
+                                error -> {
+                                    if (error == null) {
+                                        ready.complete(watch.keys());
+                                    } else {
+                                        ready.completeExceptionally(error);
+                                    }
+                                });
+                    } else {
+                        ready.complete(watch.keys());
+                    }
+                    return ready.thenApply(keys -> receipt.openedWith(keys.messageKey(record, receipt.origin())));
+                })
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        error.getCause() instanceof MalformedException why
+                                ? new ClientException(
+                                        Failure.UNREADABLE,
+                                        "The message at offset " + receipt.offset() + " of " + receipt.topicPartition()
+                                                + " cannot be opened: " + why.getMessage() + ".")
+                                : error));
+    }
+
+    private CompletableFuture<Topic> find(String name) {
+        var result = new CompletableFuture<Topic>();
+        topics.findKept(name, routes.requestDeadline(), result::complete, result::completeExceptionally);
+        return result;
+    }
+
+    private <T> CompletableFuture<T> withCatalog(Function<Catalog, T> reader) {
+        var read = new CompletableFuture<Catalog>();
+        topics.governance.readAll(
+                GovernanceReader.Assurance.QUORUM,
+                (catalog, isConfirmed) -> read.complete(catalog),
+                read::completeExceptionally);
+        return read.thenApply(reader);
+    }
+}

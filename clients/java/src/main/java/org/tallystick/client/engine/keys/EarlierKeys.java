@@ -1,0 +1,58 @@
+package org.tallystick.client.engine.keys;
+
+import com.google.crypto.tink.subtle.AesGcmJce;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.config.KeyWrapping;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.TopicKeyId;
+
+/**
+ * What a grant holds under its new key, so that this one key opens the topic's whole history.
+ *
+ * @param partitioning hashes the keys of messages, and never changes
+ * @param previous the key of the grant before
+ * @param seeds of series that have ended. They open even the messages whose grant a recovery has lost
+ */
+record EarlierKeys(byte[] partitioning, @Nullable TopicKey previous, Map<TopicKeyId.Series, byte[]> seeds) {
+    byte[] encryptUnder(TopicKey key) {
+        var out = new ByteWriter().raw(partitioning).bool(previous != null);
+        if (previous != null) {
+            out.put(previous.id).raw(previous.secret);
+        }
+        out.u16(seeds.size());
+        seeds.forEach((series, seed) -> out.put(series).raw(seed));
+        try {
+            return cipherOf(key).encrypt(out.toArray(), new byte[0]);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Every Java runtime has AES-GCM", e);
+        }
+    }
+
+    /** Null if the owner has signed something else. */
+    static @Nullable EarlierKeys decrypt(byte[] encrypted, TopicKey key) {
+        try {
+            return ByteReader.decode(cipherOf(key).decrypt(encrypted, new byte[0]), EarlierKeys::read);
+        } catch (GeneralSecurityException | MalformedException e) {
+            return null;
+        }
+    }
+
+    private static EarlierKeys read(ByteReader in) {
+        byte[] partitioning = in.raw(KeyWrapping.KEY_BYTES);
+        TopicKey previous = in.optional(key -> new TopicKey(TopicKeyId.read(key), key.raw(KeyWrapping.KEY_BYTES)));
+        var seeds = new HashMap<TopicKeyId.Series, byte[]>();
+        for (int left = in.u16(); left > 0; left--) {
+            seeds.put(TopicKeyId.Series.read(in), in.raw(KeyWrapping.KEY_BYTES));
+        }
+        return new EarlierKeys(partitioning, previous, seeds);
+    }
+
+    private static AesGcmJce cipherOf(TopicKey key) throws GeneralSecurityException {
+        return new AesGcmJce(KeyWrapping.derive(key.secret, "earlier-keys", key.id));
+    }
+}

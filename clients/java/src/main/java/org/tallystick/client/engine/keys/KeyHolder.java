@@ -1,0 +1,69 @@
+package org.tallystick.client.engine.keys;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Identity;
+import org.tallystick.config.MemberSecret;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.KeyAnnouncement;
+import org.tallystick.ledger.governance.MemberKey;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicKeyId;
+
+/** One app's secrets, and its judgement of other members' keys. */
+public final class KeyHolder {
+    private final Identity identity;
+    private @Nullable List<MemberSecret> secrets;
+
+    public KeyHolder(Identity identity) {
+        this.identity = identity;
+    }
+
+    String member() {
+        return identity.roster().memberName(identity.credential().app().member());
+    }
+
+    Digest exchange() {
+        return identity.roster().exchange();
+    }
+
+    /** Unwrapped on first use, so that an app without encrypted topics pays nothing. */
+    List<MemberSecret> secrets() {
+        if (secrets == null) {
+            secrets = identity.keyring().open(exchange(), identity.keys());
+        }
+        return secrets;
+    }
+
+    /** The member's keys that no quorum can have put in its name, by how many authority keys it had before each. */
+    NavigableMap<Integer, MemberKey> trustedKeysOf(String member, Catalog catalog) {
+        List<VerifyingKey> authorities = catalog.roster().seatHistory().authoritiesOf(member);
+        List<VerifyingKey> inProfile = identity.roster().seatHistory().authoritiesOf(member);
+        int shared = Math.min(authorities.size(), inProfile.size());
+        var keys = new TreeMap<Integer, MemberKey>();
+        // A quorum could certify a second governance log, in which a later member joined with another key.
+        if (authorities.subList(0, shared).equals(inProfile.subList(0, shared))) {
+            for (KeyAnnouncement one : catalog.keys().announcements()) {
+                if (one.key().member().equals(member)
+                        && one.isTrusted(catalog.roster(), identity.keyring().trustedAuthorities())) {
+                    keys.putIfAbsent(authorities.indexOf(one.key().authority()), one.key());
+                }
+            }
+        }
+        return keys;
+    }
+
+    /** Binds a wrapped key to its topic, so that another owner cannot hand it out as its own. */
+    byte[] wrappingContext(Topic topic, TopicKeyId id) {
+        return new ByteWriter()
+                .put(exchange())
+                .u32(topic.firstPartition())
+                .put(id)
+                .toArray();
+    }
+}

@@ -1,0 +1,91 @@
+package org.tallystick.client.model;
+
+import com.google.crypto.tink.subtle.AesGcmJce;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.ledger.governance.TopicKeyId;
+
+/**
+ * A record of an encrypted topic. Each has a key of its own, so showing that key opens no other.
+ *
+ * @param salt with the topic's key, it gives the message's key
+ * @param commitment the hash of the message's key. AES-GCM alone would let one ciphertext open under two keys, as two texts
+ */
+public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, byte[] ciphertext) {
+    public static final int SALT_BYTES = 24;
+    public static final int KEY_BYTES = 32;
+    private static final int HEADER_BYTES = 1 + TopicKeyId.BYTES + SALT_BYTES + Digest.BYTES;
+    private static final int TAG_BYTES = 16;
+    public static final int OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES;
+
+    /** In the place where a plain record names its {@link Compression}. */
+    private static final int MARK = 0x80;
+
+    /** A key encrypts one text only, because the salt is a keyed hash of that text and its origin. So the nonce can be fixed. */
+    private static final byte[] NONCE = new byte[12];
+
+    /** @param messageKey one that is never used for another text or origin */
+    public static byte[] seal(TopicKeyId keyId, byte[] salt, byte[] messageKey, RecordOrigin origin, byte[] plain) {
+        try {
+            // Tink draws its own nonce, and a resend must have the same bytes (P4). A cipher that is kept refuses to
+            // repeat itself.
+            var cipher = Cipher.getInstance("AES/GCM/NoPadding");
+            cipher.init(
+                    Cipher.ENCRYPT_MODE,
+                    new SecretKeySpec(messageKey, "AES"),
+                    new GCMParameterSpec(8 * TAG_BYTES, NONCE));
+            cipher.updateAAD(origin.encode());
+            return new ByteWriter(plain.length + OVERHEAD_BYTES)
+                    .u8(MARK)
+                    .put(keyId)
+                    .raw(salt)
+                    .put(commitmentTo(messageKey))
+                    .raw(cipher.doFinal(plain))
+                    .toArray();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Every Java runtime has AES-GCM", e);
+        }
+    }
+
+    public static boolean isSealed(byte[] record) {
+        return record.length >= OVERHEAD_BYTES && record[0] == (byte) MARK;
+    }
+
+    /** @throws MalformedException if the publisher logged something else, which no broker checks */
+    public static SealedRecord decode(ByteBuffer record) {
+        return ByteReader.decode(record, in -> {
+            MalformedException.require(
+                    in.remaining() >= OVERHEAD_BYTES && in.u8() == MARK, "its publisher did not encrypt it");
+            return new SealedRecord(TopicKeyId.read(in), in.raw(SALT_BYTES), Digest.read(in), in.raw(in.remaining()));
+        });
+    }
+
+    /** @throws MalformedException unless it was sealed with this key, for this origin */
+    public byte[] open(byte[] messageKey, RecordOrigin origin) {
+        MalformedException.require(
+                commitmentTo(messageKey).equals(commitment), "its publisher sealed it with another key");
+        try {
+            return new AesGcmJce(messageKey)
+                    .decrypt(
+                            new ByteWriter(NONCE.length + ciphertext.length)
+                                    .raw(NONCE)
+                                    .raw(ciphertext)
+                                    .toArray(),
+                            origin.encode());
+        } catch (GeneralSecurityException e) {
+            throw new MalformedException("its publisher sealed it wrongly, or copied another message");
+        }
+    }
+
+    private static Digest commitmentTo(byte[] messageKey) {
+        return Sha256.hash(Sha256.Domain.MESSAGE_KEY, messageKey, 0, messageKey.length);
+    }
+}

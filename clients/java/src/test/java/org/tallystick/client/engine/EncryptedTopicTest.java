@@ -1,0 +1,281 @@
+package org.tallystick.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.publish.PendingMessage;
+import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.SealedRecord;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.MemberSecret;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.KeyGrant;
+import org.tallystick.ledger.governance.TopicKeyId;
+import org.tallystick.ledger.log.Limits;
+
+/** Member 0 owns the topic, members 1 and 2 read it, and member 3 does not. The scripted nodes serve anybody, as liars would. */
+class EncryptedTopicTest {
+    private static final String TOPIC = "member-0.payments";
+    private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+    private static final AppSet ALL_THREE = AppSet.of("member-0", "member-1", "member-2");
+    private static final AppSet WITHOUT_2 = AppSet.of("member-0", "member-1");
+    private static final CreateTopic COMMAND = new CreateTopic(TOPIC, 16)
+            .with(new Access(AppSet.EVERYONE, ALL_THREE))
+            .encrypted();
+
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final ScriptedExchange.App owner = exchange.appOf(0, "desk");
+    private final ScriptedExchange.App courier = exchange.appOf(0, Courier.NAME);
+    private final PublisherEngine publisher = owner.publisher();
+    private final int partitionId;
+
+    EncryptedTopicTest() {
+        exchange.log.namesGovernanceHeights = true;
+        for (int member = 0; member < 4; member++) {
+            exchange.await(owner.engine
+                    .encryption()
+                    .announce(MemberSecret.announcement(
+                            exchange.log.roster.exchange(),
+                            "member-" + member,
+                            List.of(exchange.log.authority(member)))));
+        }
+        partitionId = exchange.await(owner.engine.createTopic(COMMAND)).topic().firstPartition();
+    }
+
+    @Test
+    void onlyReadersOpenItAndEqualMessagesLookUnrelated() {
+        Receipt first = send("pay 100");
+        Receipt second = send("pay 100");
+
+        assertThat(read(1, 2).texts()).containsExactly("pay 100", "pay 100");
+        assertThat(SealedRecord.decode(ByteBuffer.wrap(first.record())).ciphertext())
+                .isNotEqualTo(
+                        SealedRecord.decode(ByteBuffer.wrap(second.record())).ciphertext());
+        assertThat(read(3, 2).errors)
+                .hasSize(2)
+                .allMatch(error -> error.toString().contains("has not given the key to member-3"));
+        assertThat(exchange.failureOf(exchange.appOf(3, "rival").publisher().send(text("mine")))
+                        .failure())
+                .isEqualTo(Failure.NO_KEY);
+        assertThat(exchange.failureOf(exchange.app().publisher().send(text("no secret"))))
+                .hasMessageContaining("lacks its member's secret");
+        assertThat(exchange.log.slices(partitionId)).hasSize(2);
+    }
+
+    @Test
+    void aNewReaderGetsTheHistoryAndARunningOneTheNewKey() {
+        send("first");
+        ScriptedExchange.App running = read(1, 1);
+        setReaders(WITHOUT_2);
+        setReaders(AppSet.of("member-1", "member-3"));
+        exchange.await(exchange.appOf(0, "later").publisher().send(text("second")));
+
+        assertThat(read(3, 2).texts()).containsExactly("first", "second");
+        assertThat(read(2, 2).texts()).containsExactly("first");
+        exchange.runUntil(() -> running.messages.size() == 2);
+        assertThat(running.errors).isEmpty();
+    }
+
+    @Test
+    void anIdlePublisherLeavesTheOldKeyBeforeItsNextMessage() {
+        send("before");
+        setReaders(WITHOUT_2);
+        exchange.runFor(60_000);
+        send("after");
+
+        assertThat(read(2, 2).texts()).containsExactly("before");
+    }
+
+    @Test
+    void aBusyPublisherHearsOfTheNewKeyFromItsAcknowledgements() {
+        send("before");
+        setReaders(WITHOUT_2);
+        for (int second = 0; second < 10; second++) {
+            exchange.runFor(1_000);
+            send("second " + second);
+        }
+
+        assertThat(read(2, 11).texts()).contains("before").doesNotContain("second 7", "second 8", "second 9");
+    }
+
+    @Test
+    void aKeyStaysInItsPartitionWhenAReaderIsRemoved() {
+        List<Integer> before = partitionsOfKeys(publisher);
+        setReaders(WITHOUT_2);
+
+        assertThat(partitionsOfKeys(exchange.appOf(1, "later").publisher())).isEqualTo(before);
+        assertThat(Set.copyOf(before)).hasSizeGreaterThan(4);
+    }
+
+    private List<Integer> partitionsOfKeys(PublisherEngine sender) {
+        return IntStream.range(0, 32)
+                .mapToObj(key -> exchange.await(
+                                sender.send(OutgoingMessage.ofText(TOPIC, "").withKey(new byte[] {(byte) key})))
+                        .partition())
+                .toList();
+    }
+
+    @Test
+    void aResendAfterAChangeOfKeyGetsTheOriginalReceipt() {
+        Receipt original = send("once");
+        setReaders(WITHOUT_2);
+        PublisherEngine restarted =
+                exchange.secondProcessOf(owner, ClientOptions.DEFAULT).publisher();
+
+        assertThat(exchange.await(restarted.send(text("once").withSequence(0))).record())
+                .isEqualTo(original.record());
+        ClientException conflict =
+                exchange.failureOf(restarted.send(text("other").withSequence(0)));
+        assertThat(conflict.evidenceHolds(0, text("once").content().encode(Compression.NONE)))
+                .isTrue();
+        assertThat(conflict.evidenceHolds(0, text("other").content().encode(Compression.NONE)))
+                .isFalse();
+        assertThat(exchange.log.slices(partitionId)).hasSize(1);
+    }
+
+    @Test
+    void plainCopiedAndSpoiltRecordsAreErrorsThatReadingGoesPast() {
+        byte[] copied = send("first").record();
+        byte[] unknownKey = copied.clone();
+        unknownKey[TopicKeyId.BYTES] ^= 1;
+        exchange.write(partitionId, "plain");
+        exchange.write(partitionId, List.of(copied, unknownKey, new byte[0]));
+        send("last");
+
+        ScriptedExchange.App reader = read(1, 6);
+        assertThat(reader.texts()).containsExactly("first", "last");
+        assertThat(reader.errors)
+                .map(error -> error.unreadable().orElseThrow())
+                .allMatch(message -> message.value() == null)
+                .map(Message::offset)
+                .containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void aRecoveryThatLosesARemovalNeitherUndoesItNorLosesAMessage() {
+        send("first");
+        int kept = exchange.log.of(Catalog.GOVERNANCE_PARTITION).size();
+        setReaders(WITHOUT_2);
+        exchange.await(exchange.appOf(0, "second").publisher().send(text("under the lost key")));
+        exchange.log.loseGovernanceAbove(kept);
+        exchange.statePlacements();
+
+        PublisherEngine after = exchange.appOf(0, "third").publisher();
+        assertThat(exchange.failureOf(after.send(text("too early")))).hasMessageContaining("must state them again");
+        exchange.await(exchange.appOf(0, Courier.NAME).engine.encryption().setReaders(TOPIC, WITHOUT_2));
+        exchange.await(after.send(text("last")));
+
+        assertThat(read(1, 3).texts()).containsExactly("first", "under the lost key", "last");
+        assertThat(read(2, 3).texts()).containsExactly("first");
+    }
+
+    @Test
+    void keysOutliveTheTrimmingOfAllThatCameBefore() {
+        send("trimmed");
+        exchange.trimEverything(partitionId);
+        send("kept");
+
+        assertThat(read(1, 1).texts()).containsExactly("kept");
+    }
+
+    @Test
+    void messagesThatFillASliceWhenPlainAreDividedAgain() {
+        List<Content> contents = Collections.nCopies(4000, new Content(null, new byte[260], List.of(), null));
+        PendingMessage.together(PARTITION, null, contents, Compression.NONE).forEach(publisher::send);
+
+        assertThat(read(1, 4000).messages).hasSize(4000);
+        assertThat(exchange.log.slices(partitionId)).hasSize(2);
+        OutgoingMessage largest = OutgoingMessage.of(TOPIC, null).withKey(new byte[Limits.MAX_RECORD_BYTES - 10]);
+        assertThat(exchange.failureOf(publisher.send(largest))).hasMessageContaining("Encryption adds");
+    }
+
+    @Test
+    void noTopicIsMadeForAReaderWithoutAKeyAndOnlyTheOwnersAuthorityChangesReaders() {
+        CreateTopic other = new CreateTopic("member-0.other", 1)
+                .with(new Access(WITHOUT_2, AppSet.of("member-5")))
+                .encrypted();
+
+        assertThatThrownBy(() -> exchange.await(owner.engine.createTopic(other)))
+                .hasMessageContaining("member-5 has no encryption key");
+        assertThat(exchange.log.catalog.topic(other.name())).isEmpty();
+        assertThatThrownBy(() -> exchange.await(owner.engine.encryption().setReaders(TOPIC, WITHOUT_2)))
+                .hasMessageContaining("takes the authority key");
+        assertThatThrownBy(() -> exchange.await(
+                        exchange.appOf(1, Courier.NAME).engine.encryption().setReaders(TOPIC, WITHOUT_2)))
+                .hasMessageContaining("only member-0");
+    }
+
+    @Test
+    void aGrantThatTheOwnersPinnedKeyHasNotSignedStopsPublishers() {
+        KeyGrant.Terms real = exchange.log
+                .catalog
+                .keys()
+                .grantsOf(exchange.log.catalog.topic(TOPIC).orElseThrow())
+                .get(0)
+                .terms();
+        KeyGrant forged = KeyGrant.sign(
+                exchange.log.roster.exchange(),
+                exchange.log.authority(3),
+                new KeyGrant.Terms(
+                        partitionId,
+                        1,
+                        AppSet.of("member-3"),
+                        real.keyId(),
+                        real.commitment(),
+                        real.wrappedKeys(),
+                        real.earlierKeys()));
+        exchange.await(courier.publisher().sendCommand(forged));
+
+        assertThat(exchange.failureOf(publisher.send(text("secret")))).hasMessageContaining("does not trust");
+        assertThat(exchange.log.slices(partitionId)).isEmpty();
+    }
+
+    @Test
+    void creatingItAgainBringsNoRemovedReaderBack() {
+        setReaders(WITHOUT_2);
+        assertThat(exchange.await(owner.engine.createTopic(COMMAND)).alreadyExisted())
+                .isTrue();
+        send("secret");
+
+        assertThat(read(2, 1).texts()).isEmpty();
+    }
+
+    private void setReaders(AppSet readers) {
+        exchange.await(courier.engine.encryption().setReaders(TOPIC, readers));
+    }
+
+    private static OutgoingMessage text(String value) {
+        return OutgoingMessage.ofText(TOPIC, value).withPartition(0);
+    }
+
+    private Receipt send(String value) {
+        return exchange.await(publisher.send(text(value)));
+    }
+
+    /** A new app of the member, once it has had so many messages or errors. */
+    private ScriptedExchange.App read(int member, int count) {
+        ScriptedExchange.App reader = exchange.appOf(member, "reader");
+        reader.subscriber().seek(PARTITION, Start.beginning());
+        exchange.runUntil(() -> reader.messages.size() + reader.errors.size() >= count);
+        return reader;
+    }
+}
