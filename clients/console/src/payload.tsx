@@ -50,12 +50,16 @@ function fieldsOf(start: Uint8Array, length: number) {
   }
 }
 
+/** "Sealed records" in docs/reference/encryption.md. */
+const isSealed = (first: number | undefined, length: number) => first === 0x80 && length >= 85;
+
 /** @param length of the whole record, of which `start` may be only a part */
 export function Payload(props: { start: Uint8Array; length: number; isCommand: boolean }) {
   const start = props.start.subarray(0, MOST_BYTES_SHOWN);
   const { length, isCommand } = props;
   const compression = isCommand ? undefined : [, "LZ4", "zstd"][start[0] ?? 0];
   if (compression) return <span class="faint">{`${bytes(length)}, compressed with ${compression}`}</span>;
+  if (!isCommand && isSealed(start[0], length)) return <span class="faint">{`${bytes(length)}, encrypted`}</span>;
   const isCut = start.length < length;
   const fields = isCommand ? undefined : fieldsOf(start, length);
   const value = fields ? fields.value : start;

@@ -30,6 +30,9 @@ function Facts({ of }: { of: Record<string, ComponentChildren> }) {
 function receiptFacts(verdict: ReceiptVerdict | UnsignedReceiptVerdict, { record, signers }: ReceiptContents) {
   return {
     Message: <Payload start={record} length={record.length} isCommand={false} />,
+    ...(verdict.openedRecord !== undefined && {
+      Encrypted: "Its key shows what the publisher sealed. Any reader can check that it could open it too.",
+    }),
     Topic: verdict.topic,
     "Published by": `${verdict.publisher.member}/${verdict.publisher.app}, as its message ${verdict.sequence}`,
     "Logged at": `offset ${verdict.offset} of partition ${verdict.partition}, in group ${verdict.group}`,

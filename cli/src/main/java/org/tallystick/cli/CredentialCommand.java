@@ -10,10 +10,10 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.config.IssuedCredentials;
 import org.tallystick.config.KeyFile;
-import org.tallystick.config.Keyring;
 import org.tallystick.config.Passphrase;
 import org.tallystick.config.PublicFiles;
 import org.tallystick.config.RosterFile;
+import org.tallystick.config.TopicKeyring;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -64,26 +64,30 @@ final class CredentialCommand {
                             names = "--no-member-secret",
                             description = "Leave out the secret that opens your member's encrypted topics.")
                     boolean lacksSecret,
-            @Mixin KeyringOptions keyring) {
+            @Mixin KeyringOptions keyring,
+            @Mixin SecretTopicOptions secretTopics) {
         Names.require(app);
-        if (publicKey != null && !keyring.trusted().isEmpty()) {
-            throw new CommandException("With --public-key, --trust-authority belongs to `tally credential accept`.");
+        if (publicKey != null && (!keyring.trusted().isEmpty() || !secretTopics.isEmpty())) {
+            throw new CommandException(
+                    "With --public-key, --trust-authority and --secret-topic belong to `tally credential accept`.");
         }
         Roster roster = RosterFile.readSigned(rosterFile);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
-        Function<AppId, Keyring> keyringOf = id -> lacksSecret ? Keyring.EMPTY : keyring.issue(authority, roster, id);
+        Function<AppId, TopicKeyring> keyringOf =
+                id -> lacksSecret ? TopicKeyring.EMPTY : keyring.issue(authority, roster, id);
         if (publicKey == null) {
             ClientProfile profile = ClientProfile.issue(roster, member, authority, app);
-            profile = profile.withKeyring(keyringOf.apply(profile.credential().app()));
+            profile = profile.withKeyring(
+                    keyringOf.apply(profile.credential().app()).expecting(secretTopics.parse(roster, member)));
             new IssuedCredentials(authorityFile)
                     .add(roster, profile.credential().app());
             profile.write(file, rosterFile);
         } else {
             var id = new AppId(member, app, PublicFiles.readApp(publicKey));
-            Keyring secrets = keyringOf.apply(id);
+            TopicKeyring secrets = keyringOf.apply(id);
             new IssuedCredentials(authorityFile).add(roster, id);
             PublicFiles.writeCredential(file, roster, Credential.issue(roster.exchange(), authority, id), secrets);
         }
@@ -102,14 +106,18 @@ final class CredentialCommand {
                             description = "The profile to write. It holds the app's secret keys. Default: APP.profile.")
                     @Nullable
                     Path out,
-            @Option(names = "--trust-authority", paramLabel = "HEX", description = KeyringOptions.TRUST) @Nullable
-                    List<String> trusted) {
+            @Option(names = "--trust-authority", paramLabel = "MEMBER=HEX", description = KeyringOptions.TRUST)
+                    @Nullable
+                    List<String> trusted,
+            @Mixin SecretTopicOptions secretTopics) {
         Roster roster = RosterFile.readSigned(rosterFile);
         char[] passphrase = KeyFile.isEncrypted(KeyFile.requirePrivate(keyFile)) ? Passphrase.toOpen(keyFile) : null;
         PrivateKeys keys = passphrase == null ? KeyFile.read(keyFile) : KeyFile.read(keyFile, passphrase);
         PublicFiles.Issued issued = PublicFiles.readCredential(credentialFile, roster, keys.publicKeys());
         Credential credential = issued.credential();
-        Keyring keyring = issued.keyring().trusting(KeyringOptions.parseKeys(trusted == null ? List.of() : trusted));
+        TopicKeyring keyring = issued.keyring()
+                .trusting(KeyringOptions.parseKeys(trusted == null ? List.of() : trusted))
+                .expecting(secretTopics.parse(roster, credential.app().member()));
         AppId app = credential.app();
         Path file = NewFiles.require(out == null ? Path.of(app.name() + ".profile") : out);
         new ClientProfile(roster, keys, credential, app.member(), keyring).write(file, rosterFile, passphrase);

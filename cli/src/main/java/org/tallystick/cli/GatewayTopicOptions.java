@@ -34,9 +34,8 @@ final class GatewayTopicOptions {
     @Option(names = "--readers", paramLabel = "[USER=]LIST", description = "The same for who may read them.")
     private List<String> readers = new ArrayList<>();
 
-    // Off by default, because the member must have announced its key, and must never lose its authority key. Turn it on
-    // if other
-    // members must not read what the apps publish. See journal/encrypted-topics.md.
+    // It keeps the apps' messages from the other members. It is off by default, because the member must have
+    // announced its key, and must never lose its authority key. See journal/encrypted-topics.md.
     @Option(names = "--encrypted", description = "Encrypt every topic that its apps create.")
     private boolean encrypts;
 

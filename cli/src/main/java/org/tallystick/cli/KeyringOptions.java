@@ -6,17 +6,19 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.tallystick.config.Keyring;
+import org.tallystick.config.TopicKeyring;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Names;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Option;
 
 /** What encrypted topics need once some member's authority key has changed. See docs/guides/encryption.md. */
 final class KeyringOptions {
     static final String TRUST =
-            "A member's authority key that you have checked with that member. Its encryption key then counts without the signatures of its earlier keys. May be repeated.";
+            "A member's name and authority key, which you have checked with that member. Its encryption key then counts without the signatures of its earlier keys. May be repeated.";
 
     @Option(
             names = "--earlier-authority",
@@ -24,7 +26,7 @@ final class KeyringOptions {
             description = "An authority key that your member had before, for its encrypted topics. May be repeated.")
     private List<Path> earlier = new ArrayList<>();
 
-    @Option(names = "--trust-authority", paramLabel = "HEX", description = TRUST)
+    @Option(names = "--trust-authority", paramLabel = "MEMBER=HEX", description = TRUST)
     private List<String> trusted = new ArrayList<>();
 
     /** The present key, and then the earlier ones. */
@@ -41,21 +43,25 @@ final class KeyringOptions {
         return keys;
     }
 
-    Set<VerifyingKey> trusted() {
+    Set<Member> trusted() {
         return parseKeys(trusted);
     }
 
-    Keyring issue(SigningKey present, Roster roster, AppId app) {
-        return Keyring.issue(roster.exchange(), authorities(present, roster, app.member()), app)
+    TopicKeyring issue(SigningKey present, Roster roster, AppId app) {
+        return TopicKeyring.issue(roster.exchange(), authorities(present, roster, app.member()), app)
                 .trusting(trusted());
     }
 
-    static Set<VerifyingKey> parseKeys(List<String> keys) {
-        if (!keys.stream().allMatch(key -> key.matches("[0-9a-fA-F]{64}"))) {
-            throw new CommandException("An authority key is 64 hexadecimal digits, as in the roster.");
+    static Set<Member> parseKeys(List<String> given) {
+        return given.stream().map(KeyringOptions::parseKey).collect(Collectors.toSet());
+    }
+
+    private static Member parseKey(String given) {
+        String[] parts = given.split("=", 2);
+        if (parts.length < 2 || !Names.isValid(parts[0]) || !parts[1].matches("[0-9a-fA-F]{64}")) {
+            throw new CommandException(
+                    "--trust-authority takes a member's name, an equals sign, and the 64 hexadecimal digits of its authority key.");
         }
-        return keys.stream()
-                .map(key -> new VerifyingKey(HexFormat.of().parseHex(key)))
-                .collect(Collectors.toSet());
+        return new Member(parts[0], new VerifyingKey(HexFormat.of().parseHex(parts[1])));
     }
 }

@@ -102,7 +102,8 @@ final class KeysCommand {
             throw new CommandException(
                     "Nothing was announced, because nobody would believe it. Pass each authority key that your member had before with --earlier-authority."
                             + " If one is lost, pass --trust-authority "
-                            + record.key().authority() + ", and have the other members do the same.");
+                            + record.key().member() + "=" + record.key().authority()
+                            + ", and have the other members do the same.");
         }
         try (TallyClient client = governance.connect()) {
             client.governance().announce(record).join();

@@ -54,7 +54,7 @@ final class MessageLines {
             putBytes(headers.addObject().put("name", header.name()), "value", header.value());
         }
         if (!message.isDecodable()) {
-            json.put("undecodableBase64", message.record());
+            json.put("undecodableBase64", message.plainRecord());
         }
         json.put("chainHash", message.chainHash().toString()).put("possiblyStale", message.possiblyStale());
         // JSON escapes only the controls of ASCII.

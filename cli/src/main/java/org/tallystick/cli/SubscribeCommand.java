@@ -64,9 +64,8 @@ final class SubscribeCommand implements Callable<Integer> {
                     + " and exit 1 at the end.")
     private boolean failOnGap;
 
-    // Off by default, because a group that has gone past a message does not get it again once the missing key is there.
-    // Turn it on to
-    // pass a record that its publisher has spoilt. See journal/encrypted-topics.md.
+    // Turn it on to pass a record that its publisher has spoilt. It is off by default, because a group that has gone
+    // past a message does not get it again once the missing key is there. See journal/encrypted-topics.md.
     @Option(
             names = "--skip-unreadable",
             description =

@@ -70,9 +70,8 @@ final class TopicOptions {
                     "Who may read. Default: the owner's apps. Adding to it later takes a quorum. Every member's node holds the messages all the same, and can read them without --encrypted.")
     private @Nullable AppSet readers;
 
-    // Off by default, because a member that loses its authority key loses its messages too. Turn it on if other members
-    // must not read
-    // them. See CreateTopic, and journal/encrypted-topics.md.
+    // It keeps the messages from the other members, so turn it on if they must not read them. It is off by default,
+    // because a member that loses its authority key loses them too. See journal/encrypted-topics.md.
     @Option(
             names = "--encrypted",
             description =

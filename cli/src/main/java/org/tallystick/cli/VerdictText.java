@@ -114,15 +114,18 @@ final class VerdictText {
 
         AppId app = receipt.publisher().app();
         return String.join(
-                "\n",
-                "  message       " + valueOf(receipt),
-                topicLine(receipt.provenance().placement(), receipt.partitionId()),
-                "  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
-                        + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
-                "  logged at     offset " + receipt.offset() + " in " + roster.name() + ", "
-                        + Instant.ofEpochMilli(receipt.timeMillis()),
-                "  chain hash    " + receipt.chainHash(),
-                "  certified by  " + signersOf(receipt, roster));
+                        "\n",
+                        "  message       " + valueOf(receipt),
+                        topicLine(receipt.provenance().placement(), receipt.partitionId()),
+                        "  publisher     " + receipt.publisherMember(roster) + "/" + app.name() + ", instance "
+                                + receipt.publisher().instance() + ", sequence " + receipt.sequence(),
+                        "  logged at     offset " + receipt.offset() + " in " + roster.name() + ", "
+                                + Instant.ofEpochMilli(receipt.timeMillis()),
+                        "  chain hash    " + receipt.chainHash(),
+                        "  certified by  " + signersOf(receipt, roster))
+                + (receipt.messageKey() == null
+                        ? ""
+                        : "\n  Its key shows what the publisher sealed. Whether the readers could open it too, any of them can check with `tally open`.");
     }
 
     private static String signersOf(Receipt verified, Roster roster) {

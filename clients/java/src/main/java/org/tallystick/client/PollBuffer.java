@@ -166,7 +166,7 @@ final class PollBuffer {
     }
 
     private static int costOf(Item item) {
-        return (item.message == null ? 0 : item.message.recordBytes()) + MESSAGE_OVERHEAD_BYTES;
+        return (item.message == null ? 0 : item.message.heldBytes()) + MESSAGE_OVERHEAD_BYTES;
     }
 
     private void change(Runnable action) {

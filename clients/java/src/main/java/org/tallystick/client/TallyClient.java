@@ -27,6 +27,7 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.KeyWrapping;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
@@ -179,6 +180,14 @@ public final class TallyClient implements AutoCloseable {
 
     CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition partition, long offset) {
         return call(() -> driver.engine.queries().receiptOfLogged(partition, offset));
+    }
+
+    /** 32 bytes that only this credential's keys give, such as a key for what the app keeps in a register. Every member can read that. */
+    public byte[] secretFor(String purpose) {
+        return KeyWrapping.derive(
+                identity.keys().signing().seed(),
+                "app-secret",
+                out -> out.put(identity.roster().exchange()).string(purpose));
     }
 
     /** A value that is kept in the exchange, and that only this credential's keys can write. */

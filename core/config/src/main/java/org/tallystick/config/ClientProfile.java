@@ -17,7 +17,7 @@ import org.tallystick.ledger.roster.Roster;
  *
  * @param home the member whose node it prefers
  */
-public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home, Keyring keyring) {
+public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home, TopicKeyring keyring) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClientProfile {
@@ -26,7 +26,7 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
 
     /** For an app that uses no encrypted topic. */
     public ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home) {
-        this(roster, keys, credential, home, Keyring.EMPTY);
+        this(roster, keys, credential, home, TopicKeyring.EMPTY);
     }
 
     /** Makes fresh keys for an app of {@code member}, and a credential for them. Its home is that member. */
@@ -38,7 +38,7 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
                 keys,
                 Credential.issue(roster.exchange(), authority, app),
                 member,
-                Keyring.issue(roster.exchange(), List.of(authority), app));
+                TopicKeyring.issue(roster.exchange(), List.of(authority), app));
     }
 
     /** @throws ConfigException if the profile or the roster that it names is missing or wrong */
@@ -64,7 +64,7 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
         return new ClientProfile(other, keys, credential, home, keyring);
     }
 
-    public ClientProfile withKeyring(Keyring other) {
+    public ClientProfile withKeyring(TopicKeyring other) {
         return new ClientProfile(roster, keys, credential, home, other);
     }
 
@@ -74,6 +74,6 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
         Credential credential = PublicFiles.parseCredential(in, roster, keys.publicKeys());
         int member = credential.app().member();
         return new ClientProfile(
-                roster, keys, credential, in.has("home") ? in.member("home", roster) : member, Keyring.parse(in));
+                roster, keys, credential, in.has("home") ? in.member("home", roster) : member, TopicKeyring.parse(in));
     }
 }

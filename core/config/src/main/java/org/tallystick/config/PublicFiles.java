@@ -14,7 +14,7 @@ import org.tallystick.ledger.roster.Roster;
 /** What passes between a member's authority and its nodes and apps, so that no secret has to. */
 public final class PublicFiles {
     /** What a member gives an app that has made its own keys. */
-    public record Issued(Credential credential, Keyring keyring) {}
+    public record Issued(Credential credential, TopicKeyring keyring) {}
 
     private PublicFiles() {}
 
@@ -37,10 +37,10 @@ public final class PublicFiles {
     /** @throws ConfigException unless a member in this roster issued it for these keys */
     public static Issued readCredential(Path file, Roster roster, PublicKeys keys) {
         return JsonFile.read(
-                file, "credential", in -> new Issued(parseCredential(in, roster, keys), Keyring.parseSecrets(in)));
+                file, "credential", in -> new Issued(parseCredential(in, roster, keys), TopicKeyring.parseSecrets(in)));
     }
 
-    public static void writeCredential(Path file, Roster roster, Credential credential, Keyring keyring) {
+    public static void writeCredential(Path file, Roster roster, Credential credential, TopicKeyring keyring) {
         JsonFile.write(file, keyring.addTo(toJson(roster, credential)));
     }
 

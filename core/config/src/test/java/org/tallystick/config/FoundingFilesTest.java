@@ -130,7 +130,7 @@ class FoundingFilesTest {
     void aCredentialIsGoodOnlyWithTheKeysThatItWasIssuedFor() {
         var app = new AppId(1, "desk", PrivateKeys.generate(random).publicKeys());
         var credential = Credential.issue(roster.exchange(), authorities.get(1), app);
-        PublicFiles.writeCredential(file, roster, credential, Keyring.EMPTY);
+        PublicFiles.writeCredential(file, roster, credential, TopicKeyring.EMPTY);
 
         assertThat(PublicFiles.readCredential(file, roster, app.keys()).credential())
                 .isEqualTo(credential);

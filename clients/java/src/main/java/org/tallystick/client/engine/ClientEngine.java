@@ -215,7 +215,7 @@ public final class ClientEngine {
     }
 
     public EncryptionEngine encryption() {
-        return new EncryptionEngine(admin, topics, routes);
+        return new EncryptionEngine(trusted, admin, topics, routes);
     }
 
     public AdminEngine admin() {

@@ -12,6 +12,7 @@ import org.tallystick.client.engine.metadata.GovernanceReader;
 import org.tallystick.client.engine.metadata.KeyWatch;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
@@ -25,14 +26,17 @@ import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.InvalidProofException;
 
 /** Writes what encrypted topics need to the governance log: members' keys, and the grants of this member's topics. */
 public final class EncryptionEngine {
+    private final TrustedRoster trusted;
     private final AdminEngine admin;
     private final TopicDirectory topics;
     private final Routes routes;
 
-    EncryptionEngine(AdminEngine admin, TopicDirectory topics, Routes routes) {
+    EncryptionEngine(TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) {
+        this.trusted = trusted;
         this.admin = admin;
         this.topics = topics;
         this.routes = routes;
@@ -106,6 +110,7 @@ public final class EncryptionEngine {
                     if (!topic.isEncrypted()) {
                         return CompletableFuture.completedFuture(receipt);
                     }
+                    requireLogged(receipt, topic);
                     SealedRecord record = SealedRecord.decode(ByteBuffer.wrap(receipt.record()));
                     KeyWatch watch = topics.keysOf(topic);
                     var ready = new CompletableFuture<TopicKeys>();
@@ -134,6 +139,19 @@ public final class EncryptionEngine {
                                         "The message at offset " + receipt.offset() + " of " + receipt.topicPartition()
                                                 + " cannot be opened: " + why.getMessage() + ".")
                                 : error));
+    }
+
+    /** Otherwise a rival could pass one message off as another, which is in dispute, and get its key. */
+    private void requireLogged(Receipt receipt, Topic topic) {
+        try {
+            receipt.verifyLogged(trusted.roster());
+            InvalidProofException.check(
+                    receipt.provenance().placement().firstPartition() == topic.firstPartition(),
+                    "a recovery has lost its topic");
+        } catch (InvalidProofException e) {
+            throw new ClientException(
+                    Failure.BAD_DATA, "The receipt was not opened, because it is not valid: " + e.getMessage() + ".");
+        }
     }
 
     private CompletableFuture<Topic> find(String name) {

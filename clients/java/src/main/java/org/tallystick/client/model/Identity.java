@@ -1,14 +1,14 @@
 package org.tallystick.client.model;
 
-import org.tallystick.config.Keyring;
+import org.tallystick.config.TopicKeyring;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 
 /** Who the client is, and the roster, which is all that it trusts. */
-public record Identity(Roster roster, Credential credential, PrivateKeys keys, Keyring keyring) {
+public record Identity(Roster roster, Credential credential, PrivateKeys keys, TopicKeyring keyring) {
     /** For an app that uses no encrypted topic. */
     public Identity(Roster roster, Credential credential, PrivateKeys keys) {
-        this(roster, credential, keys, Keyring.EMPTY);
+        this(roster, credential, keys, TopicKeyring.EMPTY);
     }
 }

@@ -139,6 +139,17 @@ public final class Message {
         return new ByteReader(record).raw(recordBytes());
     }
 
+    /** A copy of what its content is decoded from. That is the {@link #record}, unless the topic is encrypted. */
+    public byte[] plainRecord() {
+        return new ByteReader(plain).raw(plain.remaining());
+    }
+
+    /** The memory that its bytes take. */
+    @SuppressWarnings("ReferenceEquality")
+    public int heldBytes() {
+        return record.remaining() + (plain == record ? 0 : plain.remaining());
+    }
+
     public int recordBytes() {
         return record.remaining();
     }

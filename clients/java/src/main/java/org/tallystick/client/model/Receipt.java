@@ -225,6 +225,11 @@ public record Receipt(
         return new Receipt(Provenance.of(roster, placement, partitionId()), record, path, anchored, messageKey);
     }
 
+    /** Checks that it is logged, whether or not its publisher has signed it. */
+    public void verifyLogged(Roster roster) throws InvalidProofException {
+        verifiedBy(roster);
+    }
+
     /** Checks all but the publisher's signature, and returns a verifier that knows every key in it. */
     private Verifier verifiedBy(Roster known) throws InvalidProofException {
         SliceHeader header = proof.header();

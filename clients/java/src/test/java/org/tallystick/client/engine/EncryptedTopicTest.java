@@ -7,10 +7,14 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.keys.GrantWriter;
+import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
@@ -23,14 +27,20 @@ import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.MemberSecret;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
+import org.tallystick.ledger.governance.MemberKey;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToNode;
 
 /** Member 0 owns the topic, members 1 and 2 read it, and member 3 does not. The scripted nodes serve anybody, as liars would. */
 class EncryptedTopicTest {
@@ -234,6 +244,7 @@ class EncryptedTopicTest {
                 .terms();
         KeyGrant forged = KeyGrant.sign(
                 exchange.log.roster.exchange(),
+                TOPIC,
                 exchange.log.authority(3),
                 new KeyGrant.Terms(
                         partitionId,
@@ -257,6 +268,176 @@ class EncryptedTopicTest {
         send("secret");
 
         assertThat(read(2, 1).texts()).isEmpty();
+    }
+
+    @Test
+    void aResendIsRecognisedUnderAKeyThatItsProcessHasYetToLearn() {
+        PublisherEngine behind =
+                exchange.secondProcessOf(owner, ClientOptions.DEFAULT).publisher();
+        exchange.await(behind.send(text("takes a lease").withPartition(1)));
+        setReaders(WITHOUT_2);
+        PublisherEngine ahead =
+                exchange.secondProcessOf(owner, ClientOptions.DEFAULT).publisher();
+        Receipt original = exchange.await(ahead.send(text("once").withSequence(0)));
+
+        assertThat(exchange.await(behind.send(text("once").withSequence(0))).record())
+                .isEqualTo(original.record());
+        assertThat(exchange.log.slices(partitionId)).hasSize(1);
+    }
+
+    @Test
+    void twoLiarsThatHideARemovalCannotKeepAPublisherOnTheOldKey() {
+        send("before");
+        exchange.nodes.subList(0, 2).forEach(liar -> liar.hidesNewBatchesOf(Catalog.GOVERNANCE_PARTITION));
+        setReaders(WITHOUT_2);
+        for (int second = 0; second < 70; second += 10) {
+            exchange.runFor(10_000);
+            send("second " + second);
+        }
+
+        assertThat(read(2, 8).texts()).contains("before").doesNotContain("second 60");
+    }
+
+    @Test
+    void aLeaseDoesNotOutlastASuspendedMachine() {
+        send("before");
+        setReaders(WITHOUT_2);
+        owner.clockErrorMillis = 20_000;
+        exchange.runFor(1);
+        send("after");
+
+        assertThat(read(2, 2).texts()).containsExactly("before");
+    }
+
+    @Test
+    void otherCommandsInTheLogMakeABusyPublisherAskNoQuorum() {
+        send("first");
+        var asked = new AtomicInteger();
+        exchange.nodes.get(5).hears = request -> {
+            asked.addAndGet(request instanceof ToNode.HeadProofQuery ? 1 : 0);
+            return request;
+        };
+        for (int second = 0; second < 150; second += 3) {
+            exchange.createTopic("noise-" + second, 1);
+            exchange.runFor(3_000);
+            send("second " + second);
+        }
+
+        assertThat(asked).hasValue(0);
+    }
+
+    @Test
+    void aMadeUpKeyHoldsUpOnlyItsOwnPartitionWhileThereIsNoQuorum() {
+        byte[] madeUp = send("first").record().clone();
+        madeUp[TopicKeyId.BYTES] ^= 1;
+        ScriptedExchange.App reader = exchange.appOf(1, "reader");
+        SubscriberEngine subscriber = reader.subscriber();
+        subscriber.subscribe(TOPIC, Start.beginning());
+        exchange.runUntil(() -> reader.messages.size() == 1);
+        exchange.nodes.subList(3, 7).forEach(node -> node.isFrozen = true);
+        exchange.write(partitionId, List.of(madeUp));
+        send("behind it");
+        exchange.await(publisher.send(text("elsewhere").withPartition(1)));
+        exchange.runFor(20_000);
+
+        assertThat(reader.texts()).containsExactly("first", "elsewhere");
+        assertThat(reader.errors).isEmpty();
+        assertThat(subscriber.isHeldUp()).isTrue();
+
+        exchange.nodes.forEach(ScriptedNode::thaws);
+        exchange.runUntil(() -> reader.messages.size() == 3);
+        assertThat(reader.texts()).endsWith("behind it");
+        assertThat(reader.errors).singleElement().returns(Failure.UNREADABLE, ClientException::failure);
+    }
+
+    @Test
+    void aProfileThatKnowsATopicAsEncryptedSendsNothingToAPlainOrARivalsOne() {
+        PublisherEngine careful = exchange.appOf(
+                        1, "careful", new SecretTopics("*", "member-1"), new SecretTopics("member-0.pay*", "member-0"))
+                .publisher();
+        PublisherEngine misled =
+                exchange.appOf(1, "misled", new SecretTopics(TOPIC, "member-2")).publisher();
+        int received = exchange.slicesReceived();
+
+        assertThat(exchange.failureOf(careful.send(ScriptedExchange.text("secret"))))
+                .hasMessageContaining("is not encrypted");
+        assertThat(exchange.failureOf(misled.send(text("secret")))).hasMessageContaining("is owned by member-0");
+        assertThat(exchange.slicesReceived()).isEqualTo(received);
+        assertThat(exchange.await(careful.send(text("secret"))).isSealed()).isTrue();
+    }
+
+    @Test
+    void aGrantCountsOnlyForTheNameThatItWasSignedFor() {
+        Topic topic = exchange.log.catalog.topic(TOPIC).orElseThrow();
+        KeyGrant grant = exchange.log.catalog.keys().grantsOf(topic).get(0);
+        MemberKey key =
+                exchange.log.catalog.keys().announcementsOf("member-0").get(0).key();
+
+        assertThat(grant.isSignedBy(key, exchange.log.roster.exchange(), TOPIC)).isTrue();
+        assertThat(grant.isSignedBy(key, exchange.log.roster.exchange(), "member-0.other"))
+                .isFalse();
+    }
+
+    @Test
+    void aReaderOpensNoReceiptThatPassesOneMessageOffAsAnother() {
+        Receipt disputed = send("disputed");
+        Receipt other = send("private");
+        var forged = new Receipt(
+                other.provenance(),
+                other.record(),
+                other.path(),
+                new SliceProof(
+                        other.proof().header(),
+                        other.proof().authorship(),
+                        0,
+                        other.proof().path(),
+                        disputed.proof().batch()));
+        EncryptionEngine reader = exchange.appOf(1, "reader").engine.encryption();
+
+        assertThat(forged.offset()).isEqualTo(disputed.offset());
+        assertThatThrownBy(() -> exchange.await(reader.open(forged))).hasMessageContaining("is not valid");
+        assertThat(exchange.await(reader.open(disputed)).content().value())
+                .asString()
+                .isEqualTo("disputed");
+    }
+
+    @Test
+    void anAuthorityKeyAnnouncesOneEncryptionKey() {
+        KeyAnnouncement first =
+                exchange.log.catalog.keys().announcementsOf("member-3").get(0);
+        MemberKey key = first.key();
+        KeyAnnouncement second = KeyAnnouncement.sign(
+                exchange.log.roster.exchange(),
+                new MemberKey(key.member(), key.authority(), key.wrapping(), key.authority()),
+                List.of(exchange.log.authority(3)));
+        exchange.write(Catalog.GOVERNANCE_PARTITION, List.of(second.encode(), first.encode()));
+
+        assertThat(exchange.log.catalog.keys().announcementsOf("member-3")).containsExactly(first);
+    }
+
+    @Test
+    void whetherAGrantCountsFollowsFromTheBatchesAlone() {
+        exchange.statesPlacements = false;
+        CreateTopic early = new CreateTopic("member-0.early", 1)
+                .with(new Access(WITHOUT_2, WITHOUT_2))
+                .encrypted();
+        exchange.await(courier.publisher().sendCommand(early));
+        Topic topic = exchange.log.catalog.topic(early.name()).orElseThrow();
+        KeyGrant grant = new GrantWriter(new KeyHolder(courier.identity), exchange.log.catalog, WITHOUT_2).next(topic);
+        exchange.await(courier.publisher().sendCommand(grant));
+        assertThat(exchange.log.catalog.keys().grantsOf(topic)).isEmpty();
+        exchange.statePlacements();
+        exchange.await(courier.publisher().sendCommand(grant));
+
+        // This replayer is shown no certificates or ranges.
+        var replayed = new Catalog(exchange.log.roster);
+        exchange.log
+                .of(Catalog.GOVERNANCE_PARTITION)
+                .forEach(range -> range.batches().forEach(replayed::apply));
+        assertThat(replayed.keys().grantsOf(topic)).hasSize(1);
+        assertThat(exchange.await(publisher.send(OutgoingMessage.ofText(early.name(), "secret")))
+                        .isSealed())
+                .isTrue();
     }
 
     private void setReaders(AppSet readers) {

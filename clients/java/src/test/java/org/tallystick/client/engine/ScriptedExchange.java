@@ -32,6 +32,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
@@ -179,10 +180,14 @@ public final class ScriptedExchange {
     }
 
     /** One that has its member's secret for encrypted topics. */
-    public App appOf(int member, String name) {
+    public App appOf(int member, String name, SecretTopics... expected) {
         ClientProfile profile = ClientProfile.issue(log.roster, member, log.authority(member), name);
         return new App(
-                new Identity(log.roster, profile.credential(), profile.keys(), profile.keyring()),
+                new Identity(
+                        log.roster,
+                        profile.credential(),
+                        profile.keys(),
+                        profile.keyring().expecting(List.of(expected))),
                 ClientOptions.DEFAULT);
     }
 

@@ -26,6 +26,7 @@ public final class Marks {
     public static final int MAX_MARKS = 28_000;
 
     private final Register register;
+    private final MarkCipher cipher;
     private final ServingClaim claim;
     private final Executor thread;
     private final Map<Long, Mark> all = new HashMap<>();
@@ -43,7 +44,9 @@ public final class Marks {
     /** Completes with the write after the one that is under way. Null if nobody waits for that. */
     private @Nullable CompletableFuture<Void> next;
 
-    public Marks(Register register, ServingClaim claim, Executor thread) {
+    /** @param key what the app's gateways encrypt them with */
+    public Marks(Register register, byte[] key, ServingClaim claim, Executor thread) {
+        this.cipher = new MarkCipher(key);
         this.register = register;
         this.claim = claim;
         this.thread = thread;
@@ -136,7 +139,9 @@ public final class Marks {
     private CompletableFuture<Version> takeOver(Version found) {
         CompletableFuture<Void> read = hasInherited
                 ? CompletableFuture.completedFuture(null)
-                : MarkWrites.read(found, register::valueAt)
+                : MarkWrites.read(
+                                cipher.decrypt(found),
+                                offset -> register.valueAt(offset).thenApply(value -> value.map(cipher::decrypt)))
                         .thenAcceptAsync(
                                 earlier -> {
                                     all.clear();
@@ -146,7 +151,7 @@ public final class Marks {
         return read.thenCompose(_ -> claim.confirmed())
                 .thenComposeAsync(
                         _ -> {
-                            if (hasInherited && writes.isAnothers(found)) {
+                            if (hasInherited && writes.isAnothers(cipher.decrypt(found))) {
                                 // They are those of a successor whose takeover a recovery has lost.
                                 claim.doubtSinceTheLapse(Note.RECOVERY_OF_MARKS);
                             }
@@ -157,7 +162,7 @@ public final class Marks {
 
     private CompletableFuture<Version> write(Version last) {
         dropExpired();
-        return register.replace(last, writes.encode(all))
+        return register.replace(last, cipher.encrypt(writes.encode(all)))
                 .thenComposeAsync(
                         version ->
                                 writes.onWritten(version) ? CompletableFuture.completedFuture(version) : write(version),

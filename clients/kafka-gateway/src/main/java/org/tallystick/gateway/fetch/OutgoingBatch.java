@@ -59,7 +59,7 @@ final class OutgoingBatch {
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
             marked.add(new RecordHeader(VerifiedHeaders.UNDECODABLE, (byte[]) null));
-            return add(new Content(null, message.record(), List.of(), null), marked, message.timeMillis());
+            return add(new Content(null, message.plainRecord(), List.of(), null), marked, message.timeMillis());
         }
     }
 

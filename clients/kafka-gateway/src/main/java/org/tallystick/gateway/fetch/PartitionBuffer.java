@@ -112,7 +112,7 @@ final class PartitionBuffer {
     }
 
     private static int costOf(Message message) {
-        return message.recordBytes() + BYTES_AROUND_A_MESSAGE;
+        return message.heldBytes() + BYTES_AROUND_A_MESSAGE;
     }
 
     /** @param mustHaveOne the first message of an answer goes out whatever its size, or it would never go */

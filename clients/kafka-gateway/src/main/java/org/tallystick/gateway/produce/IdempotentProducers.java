@@ -76,7 +76,8 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.ids = new SharedIds(app, claim, thread, idle);
         this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis);
         claim.handover().whenEntriesAreLost(stored::restateAll);
-        this.marks = new Marks(app.client().briefRegister("gateway"), claim, thread);
+        this.marks = new Marks(
+                app.client().briefRegister("gateway"), app.client().secretFor("gateway-marks"), claim, thread);
         this.doubts = new Doubts(thread, idle);
         this.stamps = new TriedStamps(idle);
     }

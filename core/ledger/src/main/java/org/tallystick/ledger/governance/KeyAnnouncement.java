@@ -10,6 +10,7 @@ import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /** Puts a {@link MemberKey} in the governance log, signed by the member's present authority key and by its earlier ones. */
@@ -41,6 +42,10 @@ public record KeyAnnouncement(MemberKey key, List<Endorsement> endorsements) imp
                         .toList());
     }
 
+    List<VerifyingKey> signers() {
+        return endorsements.stream().map(Endorsement::authority).toList();
+    }
+
     boolean isSignedBy(VerifyingKey authority, Digest exchange) {
         byte[] message = SignaturePurpose.ENCRYPTION_KEY.message(exchange, key);
         return endorsements.stream()
@@ -53,12 +58,12 @@ public record KeyAnnouncement(MemberKey key, List<Endorsement> endorsements) imp
      * A quorum can give a member any authority key, but cannot sign with those that the member had before. So a key counts only if
      * all of them have signed it, from the member's first, or else from the last that the user has checked by other means.
      */
-    public boolean isTrusted(Roster roster, Set<VerifyingKey> pinned) {
+    public boolean isTrusted(Roster roster, Set<Member> pinned) {
         List<VerifyingKey> authorities = roster.seatHistory().authoritiesOf(key.member());
         for (int i = authorities.indexOf(key.authority());
                 i >= 0 && isSignedBy(authorities.get(i), roster.exchange());
                 i--) {
-            if (i == 0 || pinned.contains(authorities.get(i))) {
+            if (i == 0 || pinned.contains(new Member(key.member(), authorities.get(i)))) {
                 return true;
             }
         }

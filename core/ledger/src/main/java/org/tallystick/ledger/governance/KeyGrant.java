@@ -67,13 +67,18 @@ public record KeyGrant(Terms terms, Signature signature) implements Encodable {
         }
     }
 
-    public static KeyGrant sign(Digest exchange, SigningKey granting, Terms terms) {
-        return new KeyGrant(terms, granting.sign(SignaturePurpose.KEY_GRANT.message(exchange, terms)));
+    public static KeyGrant sign(Digest exchange, String topic, SigningKey granting, Terms terms) {
+        return new KeyGrant(terms, granting.sign(signedBytes(exchange, topic, terms)));
     }
 
-    public boolean isSignedBy(MemberKey owner, Digest exchange) {
-        return KeyRegistry.CHECKED.verifies(
-                owner.granting(), SignaturePurpose.KEY_GRANT.message(exchange, terms), signature);
+    /** The name is signed too. A quorum could otherwise certify a second log, in which a secret topic has the ID of one that a rival reads. */
+    private static byte[] signedBytes(Digest exchange, String topic, Terms terms) {
+        return SignaturePurpose.KEY_GRANT.message(
+                exchange, out -> out.string(topic).put(terms));
+    }
+
+    public boolean isSignedBy(MemberKey owner, Digest exchange, String topic) {
+        return KeyRegistry.CHECKED.verifies(owner.granting(), signedBytes(exchange, topic, terms), signature);
     }
 
     static KeyGrant read(ByteReader in) {

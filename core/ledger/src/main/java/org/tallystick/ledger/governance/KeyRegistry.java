@@ -1,9 +1,11 @@
 package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -22,7 +24,10 @@ public final class KeyRegistry {
     static final SignatureCache CHECKED = new SignatureCache(1024);
 
     private final Catalog catalog;
-    private final List<KeyAnnouncement> announcements = new ArrayList<>();
+
+    /** By member, at most one for each of its authority keys. A list is never changed, so a client can keep it. */
+    private final Map<String, List<KeyAnnouncement>> announcements = new HashMap<>();
+
     private final Map<Integer, List<KeyGrant>> grantsByTopic = new HashMap<>();
 
     KeyRegistry(Catalog catalog) {
@@ -36,19 +41,27 @@ public final class KeyRegistry {
                 && (record[0] == KeyGrant.TYPE || record[0] == KeyAnnouncement.TYPE);
     }
 
-    public List<KeyAnnouncement> announcements() {
-        return List.copyOf(announcements);
+    public List<KeyAnnouncement> announcementsOf(String member) {
+        return announcements.getOrDefault(member, List.of());
     }
 
+    /** It goes on changing. */
     public List<KeyGrant> grantsOf(Topic topic) {
-        return List.copyOf(grantsByTopic.getOrDefault(topic.firstPartition(), List.of()));
+        return Collections.unmodifiableList(grantsByTopic.getOrDefault(topic.firstPartition(), List.of()));
     }
 
-    /** True if the log has this key with all these signatures. */
+    /** True if the log has this key, signed by all these authority keys. */
     public boolean holds(KeyAnnouncement announcement) {
-        return announcements.stream()
-                .anyMatch(known -> known.key().equals(announcement.key())
-                        && known.endorsements().containsAll(announcement.endorsements()));
+        return earlierThan(announcement)
+                .filter(known -> known.key().equals(announcement.key())
+                        && known.signers().containsAll(announcement.signers()))
+                .isPresent();
+    }
+
+    private Optional<KeyAnnouncement> earlierThan(KeyAnnouncement next) {
+        return announcementsOf(next.key().member()).stream()
+                .filter(known -> known.key().authority().equals(next.key().authority()))
+                .findFirst();
     }
 
     public @Nullable String objectionTo(KeyAnnouncement announcement) {
@@ -60,9 +73,12 @@ public final class KeyRegistry {
         if (holds(announcement)) {
             return "the key has been announced already";
         }
-        List<VerifyingKey> signers = announcement.endorsements().stream()
-                .map(KeyAnnouncement.Endorsement::authority)
-                .toList();
+        List<VerifyingKey> signers = announcement.signers();
+        if (earlierThan(announcement)
+                .filter(known -> !known.key().equals(key) || !signers.containsAll(known.signers()))
+                .isPresent()) {
+            return "an authority key has one encryption key, and announcing that again can only add signatures";
+        }
         boolean isSigned = roster.members().contains(new Member(key.member(), key.authority()))
                 && signers.contains(key.authority())
                 && Set.copyOf(signers).size() == signers.size()
@@ -89,11 +105,15 @@ public final class KeyRegistry {
                 || catalog.revocations().heightOf(owner, app) != Revocations.NEVER) {
             return "only " + owner + " hands out the keys of its topic";
         }
+        if (terms.readers().isEveryone()
+                || !terms.readers().members().allMatch(catalog.roster().memberNames()::contains)) {
+            return "the readers must be members, listed by name";
+        }
         if (terms.number() != grantsOf(topic).size() || terms.keyId().series().recovery() != catalog.recovery()) {
             return "the topic's keys were being changed just then";
         }
-        // A recovery may have lost every grant, and an app that creates its topic at each start would bring removed
-        // readers back.
+        // A recovery may have lost every grant, and an app that creates its topic at each start
+        // would then bring removed readers back.
         boolean isNew = terms.number() == 0 && terms.topic() > catalog.recovery() * TopicTable.IDS_PER_RECOVERY;
         boolean completesCreation = isNew
                 && terms.readers().equals(topic.access().readers())
@@ -107,7 +127,10 @@ public final class KeyRegistry {
     String add(KeyAnnouncement announcement) {
         String objection = objectionTo(announcement);
         if (objection == null) {
-            announcements.add(announcement);
+            var own = new ArrayList<>(announcementsOf(announcement.key().member()));
+            earlierThan(announcement).ifPresent(own::remove);
+            own.add(announcement);
+            announcements.put(announcement.key().member(), List.copyOf(own));
         }
         return objection;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,21 @@ class CatalogTest {
                 .isFalse();
         assertThat(Catalog.isTooLong(sliceOf(new AddGroup(unsigned)), founding)).isTrue();
         assertThat(Catalog.isTooLong(sliceOf(new AddGroup(charter), junk), founding))
+                .isTrue();
+    }
+
+    @Test
+    void oneRecordOfKeysMayBeLongAndItExcusesNoOther() {
+        IntFunction<Encodable> grant = bytes -> out -> out.u8(KeyGrant.TYPE).raw(new byte[bytes - 1]);
+        Encodable junk = out -> out.raw(new byte[3 * Catalog.MAX_COMMAND_BYTES]);
+
+        assertThat(Catalog.isTooLong(sliceOf(grant.apply(Courier.MAX_COMMAND_BYTES)), founding))
+                .isFalse();
+        assertThat(Catalog.isTooLong(sliceOf(grant.apply(Courier.MAX_COMMAND_BYTES + 1)), founding))
+                .isTrue();
+        assertThat(Catalog.isTooLong(sliceOf(grant.apply(2000), grant.apply(2000)), founding))
+                .isTrue();
+        assertThat(Catalog.isTooLong(sliceOf(grant.apply(2000), junk), founding))
                 .isTrue();
     }
 

@@ -167,11 +167,12 @@ class EncryptedTopicsTest {
     @Test
     @Order(4)
     void aQuorumThatReplacesAReadersAuthorityKeyReadsNothing() {
-        String topic = createAtFirstBank("first-bank.reader");
+        String topic = createAtFirstBank("first-bank.reader", "north-port");
         try (TallyClient impostor = takeOver(1);
                 TallyClient owner = TallyClient.connect(files.issue(4, Courier.NAME), OPTIONS);
                 TallyClient reader = TallyClient.connect(files.issue(1, "new-app"), OPTIONS)) {
-            owner.governance().setReaders(topic, AppSet.of("north-port")).join();
+            assertThatThrownBy(owner.governance().setReaders(topic, AppSet.of("north-port"))::join)
+                    .hasMessageContaining("a quorum could have made it");
             publish(owner, topic);
 
             assertThatThrownBy(() -> GatewayRig.log(impostor, topic)).hasMessageContaining("cannot be opened");
@@ -182,7 +183,7 @@ class EncryptedTopicsTest {
     @Test
     @Order(5)
     void aMemberThatChangesItsOwnAuthorityKeyLeavesItsOldSecretBehind() {
-        String topic = createAtFirstBank("first-bank.renewed");
+        String topic = createAtFirstBank("first-bank.renewed", "customs");
         try (TallyClient renewed = replaceAuthority(5, files.authority(5));
                 TallyClient owner = TallyClient.connect(files.issue(4, Courier.NAME), OPTIONS);
                 TallyClient stolen = TallyClient.connect(files.issue(5, "stolen"), OPTIONS)) {
@@ -197,7 +198,7 @@ class EncryptedTopicsTest {
     @Test
     @Order(6)
     void aQuorumThatReplacesTheOwnersAuthorityKeyGetsNoMessageSealedForIt() {
-        String topic = createAtFirstBank("first-bank.owner");
+        String topic = createAtFirstBank("first-bank.owner", "customs");
         try (TallyClient honest = TallyClient.connect(files.issue(4, "early"), OPTIONS)) {
             publish(honest, topic);
         }
@@ -216,10 +217,10 @@ class EncryptedTopicsTest {
         }
     }
 
-    private static String createAtFirstBank(String name) {
+    private static String createAtFirstBank(String name, String reader) {
         try (TallyClient owner = TallyClient.connect(files.issue(4, "creator"), OPTIONS)) {
             owner.createTopic(new CreateTopic(name, 1)
-                            .with(new Access(AppSet.of("first-bank"), AppSet.of("first-bank", "north-port")))
+                            .with(new Access(AppSet.of("first-bank"), AppSet.of("first-bank", reader)))
                             .encrypted())
                     .join();
         }
@@ -270,7 +271,7 @@ class EncryptedTopicsTest {
                 .join();
         ClientProfile courier = ClientProfile.issue(next, member, key, Courier.NAME);
         return TallyClient.connect(
-                courier.withKeyring(courier.keyring().trusting(Set.of(key.verifyingKey()))), OPTIONS);
+                courier.withKeyring(courier.keyring().trusting(Set.of(new Member(name, key.verifyingKey())))), OPTIONS);
     }
 
     private static long disksWith(String text) {

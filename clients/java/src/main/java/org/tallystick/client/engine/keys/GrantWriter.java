@@ -3,11 +3,11 @@ package org.tallystick.client.engine.keys;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -16,10 +16,12 @@ import org.tallystick.config.MemberSecret;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicKeyId;
+import org.tallystick.ledger.roster.Member;
 
 /** Makes a topic's next key, and the grant that hands it out. */
 public final class GrantWriter {
@@ -59,22 +61,25 @@ public final class GrantWriter {
         }
     }
 
+    /** Never that of an earlier authority key, which the member may have left because it was stolen. */
     private MemberKey latestKeyOf(String member) {
-        if (!catalog.roster().memberNames().contains(member)) {
-            throw noKey("there is no member '" + member + "'");
-        }
-        Map.Entry<Integer, MemberKey> latest =
-                holder.trustedKeysOf(member, catalog).lastEntry();
-        if (latest != null) {
-            return latest.getValue();
-        }
-        boolean isAnnounced = catalog.keys().announcements().stream()
-                .anyMatch(one -> one.key().member().equals(member));
-        throw noKey(
-                isAnnounced
-                        ? "the encryption key of " + member
-                                + " is not signed by all the authority keys that it has had, so a quorum could have made it. See docs/guides/encryption.md"
-                        : member + " has no encryption key yet. It must run `tally keys announce` once");
+        Member present = catalog.roster().members().stream()
+                .filter(one -> one.name().equals(member))
+                .findFirst()
+                .orElseThrow(() -> noKey("there is no member '" + member + "'"));
+        Predicate<MemberKey> isPresent = key -> key.authority().equals(present.authority());
+        return holder.trustedKeysOf(member, catalog).values().stream()
+                .filter(isPresent)
+                .findFirst()
+                .orElseThrow(
+                        () -> noKey(
+                                catalog.keys().announcementsOf(member).stream()
+                                                .map(KeyAnnouncement::key)
+                                                .anyMatch(isPresent)
+                                        ? "the encryption key of " + member
+                                                + " is not signed by all the authority keys that it has had, so a quorum could have made it. See docs/guides/encryption.md"
+                                        : member
+                                                + " has no encryption key for its present authority key. It must run `tally keys announce` once"));
     }
 
     public KeyGrant next(Topic topic) {
@@ -104,6 +109,7 @@ public final class GrantWriter {
                 recipients.stream().map(one -> wrap(key, one, context)).toList();
         return KeyGrant.sign(
                 holder.exchange(),
+                topic.name(),
                 secret.granting(),
                 new KeyGrant.Terms(
                         topic.firstPartition(),

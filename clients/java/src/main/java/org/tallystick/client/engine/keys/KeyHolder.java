@@ -1,11 +1,14 @@
 package org.tallystick.client.engine.keys;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Identity;
 import org.tallystick.config.MemberSecret;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -32,6 +35,15 @@ public final class KeyHolder {
         return identity.roster().exchange();
     }
 
+    /** What the app's profile says of a topic with this name. */
+    public Optional<SecretTopics> expectationOf(String topic) {
+        return identity.keyring().secretTopics().stream()
+                .filter(one -> one.covers(topic, member()))
+                .max(Comparator.comparingInt(one -> one.names().equals(topic)
+                        ? Integer.MAX_VALUE
+                        : one.names().length()));
+    }
+
     /** Unwrapped on first use, so that an app without encrypted topics pays nothing. */
     List<MemberSecret> secrets() {
         if (secrets == null) {
@@ -48,10 +60,9 @@ public final class KeyHolder {
         var keys = new TreeMap<Integer, MemberKey>();
         // A quorum could certify a second governance log, in which a later member joined with another key.
         if (authorities.subList(0, shared).equals(inProfile.subList(0, shared))) {
-            for (KeyAnnouncement one : catalog.keys().announcements()) {
-                if (one.key().member().equals(member)
-                        && one.isTrusted(catalog.roster(), identity.keyring().trustedAuthorities())) {
-                    keys.putIfAbsent(authorities.indexOf(one.key().authority()), one.key());
+            for (KeyAnnouncement one : catalog.keys().announcementsOf(member)) {
+                if (one.isTrusted(catalog.roster(), identity.keyring().trustedAuthorities())) {
+                    keys.put(authorities.indexOf(one.key().authority()), one.key());
                 }
             }
         }

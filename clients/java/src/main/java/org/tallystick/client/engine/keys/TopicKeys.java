@@ -20,6 +20,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
@@ -31,7 +32,7 @@ public final class TopicKeys implements RecordSealer {
     private final KeyHolder holder;
     private final List<KeyGrant> logged;
     private final int recovery;
-    private final int announcements;
+    private final List<KeyAnnouncement> announcements;
 
     /** Those that the owner has signed, newest first. */
     private final List<KeyGrant.Terms> grants = new ArrayList<>(1);
@@ -43,18 +44,19 @@ public final class TopicKeys implements RecordSealer {
     private byte @Nullable [] partitioning;
     private final @Nullable Prf partitioner;
     private final @Nullable TopicKey latest;
+    private final @Nullable String objection;
 
     public TopicKeys(Topic topic, Catalog catalog, KeyHolder holder) {
         this.topic = topic;
         this.holder = holder;
-        logged = catalog.keys().grantsOf(topic);
+        logged = List.copyOf(catalog.keys().grantsOf(topic));
         recovery = catalog.recovery();
-        announcements = catalog.keys().announcements().size();
+        announcements = catalog.keys().announcementsOf(topic.owner());
         NavigableMap<Integer, MemberKey> ownerKeys = holder.trustedKeysOf(topic.owner(), catalog);
         for (KeyGrant grant : logged) {
             int generation = grant.terms().keyId().series().generation();
             MemberKey signer = ownerKeys.get(generation);
-            if (signer != null && grant.isSignedBy(signer, holder.exchange())) {
+            if (signer != null && grant.isSignedBy(signer, holder.exchange(), topic.name())) {
                 grants.add(0, grant.terms());
                 // The owner may have left its earlier keys because they were stolen.
                 ownerKeys.headMap(generation).clear();
@@ -63,6 +65,7 @@ public final class TopicKeys implements RecordSealer {
         grants.forEach(this::open);
         latest = grants.isEmpty() ? null : keys.get(grants.get(0).keyId());
         partitioner = partitioning == null ? null : TopicKey.hmac(partitioning);
+        objection = findObjection();
     }
 
     private void open(KeyGrant.Terms grant) {
@@ -101,7 +104,7 @@ public final class TopicKeys implements RecordSealer {
     /** Whether that catalog would give the same keys. */
     public boolean isAsIn(Catalog catalog) {
         return recovery == catalog.recovery()
-                && announcements == catalog.keys().announcements().size()
+                && announcements.equals(catalog.keys().announcementsOf(topic.owner()))
                 && signaturesOf(logged).equals(signaturesOf(catalog.keys().grantsOf(topic)));
     }
 
@@ -137,6 +140,14 @@ public final class TopicKeys implements RecordSealer {
 
     /** Why nothing may be sealed with these keys, or null. An older key is never a way out, as a removed reader has it. */
     public @Nullable String objectionToSealing() {
+        return objection;
+    }
+
+    public boolean hasAnyGrant() {
+        return !logged.isEmpty();
+    }
+
+    private @Nullable String findObjection() {
         if (logged.isEmpty()) {
             return topic.owner()
                     + " has not handed out its key yet, which the same `tally topic create` does if it is run again";

@@ -1,176 +1,141 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICROS;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.keys.TopicKeys;
+import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
 import org.tallystick.client.engine.time.Scheduler;
-import org.tallystick.client.engine.verify.LoggedRecord;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.RecordOrigin;
+import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.roster.GroupTree;
 
-/**
- * Keeps one encrypted topic's keys up to date. A publisher may seal only while it has recent proof that the governance log holds no
- * later key, so no node can keep it on one that a removed reader has. A quorum's heads are such proof. So is each acknowledgement,
- * whose batch names the governance height that it was judged under, and a busy publisher therefore asks nobody.
- */
+/** One encrypted topic's keys, as of the furthest that the client has read the governance log. */
 public final class KeyWatch {
-    private static final long LEASE_MICROS = 60_000 * Scheduler.MILLIS;
+    static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-    /** Between readings that nothing waits for, so that a run of governance commands does not set every client reading at each. */
-    private static final long LEAST_GAP_MICROS = 5_000 * Scheduler.MILLIS;
-
-    /** A recovery of group 0 gives out governance heights again, which the acknowledgements of another group do not show. */
-    private static final long LONGEST_GAP_MICROS = 10 * LEASE_MICROS;
-
-    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+    public final KeyLease lease;
 
     private final Scheduler scheduler;
-
-    private final GovernanceReader root;
-    private final IntFunction<GovernanceReader> followers;
-    private final KeyHolder holder;
+    private final TopicDirectory topics;
     private final Topic topic;
 
     private TopicKeys keys;
-    private @Nullable String objection;
     private long readHeight;
     private int readRecovery;
-    private long acknowledgedRecovery;
+    private boolean isLost;
 
-    /** When the last reading began that a quorum has confirmed. */
+    /** When the last reading began that a quorum of group 0 has confirmed. */
     private long confirmedAtMicros = LONG_AGO;
 
-    private long provenAtMicros = LONG_AGO;
-    private boolean isReadingAhead;
-
-    KeyWatch(
-            Scheduler scheduler,
-            GovernanceReader root,
-            IntFunction<GovernanceReader> followers,
-            KeyHolder holder,
-            Topic topic,
-            Catalog catalog) {
+    KeyWatch(Scheduler scheduler, TopicDirectory topics, Topic topic, Catalog catalog) {
         this.scheduler = scheduler;
-        this.root = root;
-        this.followers = followers;
-        this.holder = holder;
+        this.topics = topics;
         this.topic = topic;
-        this.keys = new TopicKeys(topic, catalog, holder);
+        this.keys = new TopicKeys(topic, catalog, topics.keyHolder);
+        this.lease = new KeyLease(scheduler, topics, topic, this);
         learn(catalog);
     }
 
     /** It never goes back, though a following group's copy of the log may be behind. */
     void learn(Catalog catalog) {
-        if (catalog.recovery() > readRecovery
-                || (catalog.recovery() == readRecovery && catalog.head().height() > readHeight)) {
+        if (!hasRead(catalog.recovery(), catalog.head().height())) {
             readRecovery = catalog.recovery();
             readHeight = catalog.head().height();
-            keys = keys.isAsIn(catalog) ? keys : new TopicKeys(topic, catalog, holder);
-            objection = keys.objectionToSealing();
+            isLost = catalog.isLost(topic.firstPartition());
+            keys = keys.isAsIn(catalog) ? keys : new TopicKeys(topic, catalog, topics.keyHolder);
         }
+    }
+
+    /** Whether a log that has this height after that recovery of group 0 holds nothing newer than the keys. */
+    boolean hasRead(long recovery, long height) {
+        return recovery < readRecovery || (recovery == readRecovery && height <= readHeight);
+    }
+
+    int readRecovery() {
+        return readRecovery;
+    }
+
+    /** Whether a recovery has lost the topic. */
+    boolean isLost() {
+        return isLost;
     }
 
     public TopicKeys keys() {
         return keys;
     }
 
-    public boolean maySeal() {
-        return objection == null && scheduler.now() - provenAtMicros < LEASE_MICROS;
-    }
+    /** It seals under the present key, and compares under any that the client has learnt by then. */
+    public RecordSealer sealer() {
+        TopicKeys present = keys;
+        return new RecordSealer() {
+            @Override
+            public byte[] seal(RecordOrigin origin, byte[] plain) {
+                return present.seal(origin, plain);
+            }
 
-    /** Calls back once it {@link #maySeal}, or a quorum has shown why not. */
-    public void awaitSealing(Runnable ready, Consumer<ClientException> failed) {
-        Runnable conclude = () -> {
-            if (objection != null) {
-                failed.accept(new ClientException(
-                        Failure.NO_KEY,
-                        "Nothing was published to the encrypted topic " + topic.name() + ": " + objection + "."));
-            } else if (maySeal()) {
-                ready.run();
-            } else {
-                awaitSealing(ready, failed);
+            @Override
+            public byte @Nullable [] match(RecordOrigin origin, byte[] plain, Digest logged) {
+                byte[] record = present.match(origin, plain, logged);
+                return record != null || present.equals(keys) ? record : keys.match(origin, plain, logged);
             }
         };
-        confirm(
-                catalog -> {
-                    if (catalog.keys().grantsOf(topic).isEmpty()) {
-                        awaitFirstGrant(conclude);
-                    } else {
-                        conclude.run();
-                    }
-                },
-                failed);
     }
 
-    /** It follows the topic's creation by a moment. */
-    private void awaitFirstGrant(Runnable then) {
-        root.await(
-                catalog -> !catalog.keys().grantsOf(topic).isEmpty(),
-                GovernanceReader.Assurance.NONE,
-                scheduler.now() + LEAST_GAP_MICROS,
-                (catalog, isConfirmed) -> {
-                    learn(catalog);
-                    then.run();
-                },
-                error -> then.run());
+    /** Calls back once a quorum of group 0 has shown that the log held no further key at this call. */
+    public void confirm(Runnable then, Consumer<ClientException> failed) {
+        confirm(() -> true, then, failed);
     }
 
-    private void confirm(Consumer<Catalog> then, Consumer<ClientException> failed) {
+    /** It calls nobody once it is not wanted. */
+    void confirm(BooleanSupplier isWanted, Runnable then, Consumer<ClientException> failed) {
         long startMicros = scheduler.now();
+        GovernanceReader root = topics.governance;
         root.await(
-                catalog -> false,
-                GovernanceReader.Assurance.QUORUM,
+                catalog -> !isWanted.getAsBoolean(),
+                Assurance.QUORUM,
                 Scheduler.NEVER,
                 (catalog, isConfirmed) -> {
+                    if (!isWanted.getAsBoolean()) {
+                        return;
+                    }
                     if (catalog.recovery() < root.knownRecovery()) {
+                        // What the recovery has kept is all there is, but the keys are outdated once the log says so.
                         root.await(
                                 later -> later.recovery() >= root.knownRecovery(),
-                                GovernanceReader.Assurance.NONE,
+                                Assurance.NONE,
                                 Scheduler.NEVER,
-                                (later, any) -> confirm(then, failed),
+                                (later, any) -> confirm(isWanted, then, failed),
                                 failed);
                     } else {
-                        onConfirmed(catalog, startMicros);
-                        then.accept(catalog);
+                        learn(catalog);
+                        confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
+                        then.run();
                     }
                 },
                 failed);
     }
 
-    private void onConfirmed(Catalog catalog, long startMicros) {
-        learn(catalog);
-        confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
-        provenAtMicros = Math.max(provenAtMicros, startMicros);
-    }
-
-    /** A message that the application handed over at that time has been acknowledged. */
-    public void onLogged(LoggedRecord logged, long acceptedAtMicros, boolean mayBeOlder) {
-        BatchHeader batch = logged.batch();
-        boolean isNews = batch.governanceHeight() > readHeight || logged.recovery() > acknowledgedRecovery;
-        if (!isNews) {
-            // A message with a fixed number may get the receipt of a copy that was logged long before.
-            long ageMicros = mayBeOlder ? (scheduler.wallMillis() - batch.timeMillis()) * Scheduler.MILLIS : 0;
-            provenAtMicros = Math.max(provenAtMicros, Math.min(acceptedAtMicros, scheduler.now() - ageMicros));
-        }
-        if (!isReadingAhead && scheduler.now() - confirmedAtMicros > (isNews ? LEAST_GAP_MICROS : LONGEST_GAP_MICROS)) {
-            isReadingAhead = true;
-            confirm(
-                    catalog -> {
-                        isReadingAhead = false;
-                        acknowledgedRecovery = Math.max(acknowledgedRecovery, logged.recovery());
-                    },
-                    error -> isReadingAhead = false);
-        }
+    /** The first grant follows the topic's creation by a moment. Calls back when it is there, or overdue. */
+    void awaitFirstGrant(Runnable then) {
+        topics.governance.await(
+                catalog -> {
+                    learn(catalog);
+                    return keys.hasAnyGrant();
+                },
+                Assurance.NONE,
+                scheduler.now() + CONFIRMATION_MICROS,
+                (catalog, isConfirmed) -> then.run(),
+                error -> then.run());
     }
 
     /** True if the record's key is at hand, or a quorum has shown since the record came that the app cannot get it. */
@@ -196,23 +161,22 @@ public final class KeyWatch {
             learn(catalog);
             return done.isDone() || !isWanted.getAsBoolean() || !keys.lacksKeyOf(record);
         };
-        root.await(
+        topics.governance.await(
                 isOver,
-                GovernanceReader.Assurance.QUORUM,
+                Assurance.QUORUM,
                 deadlineMicros,
                 (catalog, isConfirmed) -> {
-                    if (!isOver.test(catalog)) {
-                        onConfirmed(catalog, startMicros);
+                    if (!isOver.test(catalog) && isConfirmed) {
+                        confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
                     }
                     end.accept(null);
                 },
                 end::accept);
         if (group != GroupTree.ROOT) {
-            followers
-                    .apply(group)
+            topics.follower(group)
                     .await(
                             isOver,
-                            GovernanceReader.Assurance.NONE,
+                            Assurance.NONE,
                             deadlineMicros,
                             (catalog, isConfirmed) -> end.accept(null),
                             end::accept);

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
+import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.LoggedRecord;
@@ -22,6 +23,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
@@ -133,8 +135,19 @@ public final class TopicDirectory {
                 name,
                 Scheduler.NEVER,
                 topic -> {
-                    if (topic.isEncrypted() && !keysOf(topic).maySeal()) {
-                        keysOf(topic).awaitSealing(() -> found.accept(topic), failed);
+                    if (topic.isEncrypted() && !keysOf(topic).lease.maySeal()) {
+                        keysOf(topic)
+                                .lease
+                                .await(
+                                        () -> {
+                                            if (keysOf(topic).isLost()) {
+                                                lost.add(topic.firstPartition());
+                                                findForPublishing(name, found, failed);
+                                            } else {
+                                                found.accept(topic);
+                                            }
+                                        },
+                                        failed);
                     } else {
                         found.accept(topic);
                     }
@@ -374,17 +387,15 @@ public final class TopicDirectory {
         private boolean conclude(Catalog catalog) {
             if (isAnsweredBy(catalog) && end()) {
                 Topic topic = catalog.topic(name).orElseThrow();
-                Topic before = used.get(name);
-                if (before != null
-                        && before.isEncrypted()
-                        && !(topic.isEncrypted() && topic.owner().equals(before.owner()))) {
-                    failed.accept(
-                            new ClientException(
-                                    Failure.NO_KEY,
-                                    "The name " + name + " was that of an encrypted topic of " + before.owner()
-                                            + ", which a recovery has lost. The topic that has it now is not encrypted, or is another member's, so this client will not use it."));
-                } else {
+                String objection = objectionTo(topic);
+                if (objection == null) {
                     found.accept(use(topic, catalog));
+                } else {
+                    failed.accept(new ClientException(
+                            Failure.NO_KEY,
+                            "The topic " + name + " is "
+                                    + (topic.isEncrypted() ? "owned by " + topic.owner() : "not encrypted") + ", but "
+                                    + objection + ". So it was not used."));
                 }
             }
             return isOver;
@@ -405,6 +416,24 @@ public final class TopicDirectory {
         }
     }
 
+    /** Why a message that is meant to be secret could leak through this topic, or null. */
+    private @Nullable String objectionTo(Topic topic) {
+        SecretTopics expected = keyHolder.expectationOf(topic.name()).orElse(null);
+        if (expected != null && !expected.describes(topic)) {
+            return "this app's profile says that it must be an encrypted topic of " + expected.owner();
+        }
+        Topic before = used.get(topic.name());
+        return before != null
+                        && before.isEncrypted()
+                        && !new SecretTopics(before.name(), before.owner()).describes(topic)
+                ? "its name was that of an encrypted topic of " + before.owner() + ", which a recovery has lost"
+                : null;
+    }
+
+    Route routeTo(int group) {
+        return routes.main(group);
+    }
+
     private GovernanceReader follower() {
         if (firstFollower == 0) {
             firstFollower =
@@ -413,7 +442,7 @@ public final class TopicDirectory {
         return follower(firstFollower);
     }
 
-    private GovernanceReader follower(int group) {
+    GovernanceReader follower(int group) {
         return followers.computeIfAbsent(group, ignored -> {
             var reader = new GovernanceReader(scheduler, trusted, app, routes.main(group));
             reader.learnKept();
@@ -429,9 +458,7 @@ public final class TopicDirectory {
         trusted.learnHosts(topic);
         if (topic.isEncrypted()) {
             keyWatches
-                    .computeIfAbsent(
-                            topic.firstPartition(),
-                            any -> new KeyWatch(scheduler, governance, this::follower, keyHolder, topic, catalog))
+                    .computeIfAbsent(topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog))
                     .learn(catalog);
         }
         return topic;

@@ -136,7 +136,7 @@ public final class PublisherEngine {
 
     private boolean mayGoAtOnce(Topic topic) {
         return !awaitingTopic.containsKey(topic.name())
-                && (!topic.isEncrypted() || topics.keysOf(topic).maySeal());
+                && (!topic.isEncrypted() || topics.keysOf(topic).lease.maySeal());
     }
 
     /** The height of the batch that holds a command, and the last recovery before that was certified. */
@@ -197,7 +197,7 @@ public final class PublisherEngine {
             // Every message of a topic passes here before a sender has it, so none leaves unsealed.
             message.keyWatch = topics.keysOf(topic);
             keys = message.keyWatch.keys();
-            if (!message.sealWith(keys)) {
+            if (!message.sealWith(message.keyWatch.sealer())) {
                 results.fail(
                         message,
                         new ClientException(

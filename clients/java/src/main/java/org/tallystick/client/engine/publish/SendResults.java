@@ -60,7 +60,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
         suspectedCause = null;
         release(message);
         if (message.keyWatch != null) {
-            message.keyWatch.onLogged(logged, message.acceptedAtMicros, message.isPinned());
+            message.keyWatch.lease.onLogged(logged, message.acceptedAtMicros, message.isPinned());
         }
         if (untold.remove(message)) {
             // The governance log is no topic, so a command gets only its height.

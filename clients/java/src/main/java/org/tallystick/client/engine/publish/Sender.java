@@ -438,7 +438,31 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         return sequencer != null && sequencer.mayPredateItsSlices(trimmed);
     }
 
+    /** P4: another process may have sealed the same message under a newer key. So a conflict waits until the client has all keys. */
+    private boolean awaitsKeys(Link from, ToClient.Logged logged) {
+        Sequencer<PendingMessage> sequencer =
+                sequencers.get(logged.proof().header().partition());
+        PendingMessage message = sequencer == null ? null : sequencer.conflictingWith(logged);
+        if (message == null || message.keyWatch == null) {
+            return false;
+        }
+        message.keyWatch.confirm(
+                () -> {
+                    try {
+                        take(from, logged);
+                    } catch (InvalidProofException e) {
+                        from.fail(e);
+                    }
+                },
+                error -> sequencer.giveUp(ClientException.outcomeUnknown(
+                        "Its number is taken, and the keys to compare it with cannot be read")));
+        return true;
+    }
+
     private boolean takeScreened(Link from, ToClient proof) throws InvalidProofException {
+        if (proof instanceof ToClient.Logged logged && awaitsKeys(from, logged)) {
+            return false;
+        }
         int before = unanswered.size();
         take(from, proof);
         return unanswered.size() < before;

@@ -7,6 +7,8 @@ import org.tallystick.ledger.governance.Topic;
 
 /** One partition that a subscriber reads: its cursor, and the state of its subscription. */
 final class Assignment {
+    static final long NO_OFFSET = -1;
+
     final Topic topic;
     final Cursor cursor;
     final Fetcher fetcher;
@@ -15,6 +17,12 @@ final class Assignment {
     Start resumeAt;
 
     boolean isPaused;
+
+    /** Whether it is paused until the key of its next message is found or ruled out. */
+    boolean isSetAside;
+
+    /** That of the message for which the assignment before it was set aside. */
+    long settledOffset = NO_OFFSET;
 
     /** Whether it has been replaced or dropped. */
     boolean isRetired;

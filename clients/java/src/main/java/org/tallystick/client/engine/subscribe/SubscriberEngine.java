@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
 import java.util.ArrayDeque;
@@ -283,7 +284,10 @@ public final class SubscriberEngine {
         }
         if (assignment.cursor.needsLandmark()) {
             assignment.isPaused = false;
-        } else if (assignment.divergence != null && !assignment.isStopped && !assignment.hasDropped) {
+        } else if (assignment.divergence != null
+                && !assignment.isStopped
+                && !assignment.hasDropped
+                && !assignment.isSetAside) {
             assignment.isPaused = false;
             assignment.fetcher.recoveryCheck.resumeWait(assignment, assignment.divergence);
         } else {
@@ -295,7 +299,9 @@ public final class SubscriberEngine {
     public boolean isHeldUp() {
         return awaitsKey
                 || assignments.values().stream()
-                        .anyMatch(one -> one.isActive() && (one.isStopped || one.divergence != null));
+                        .anyMatch(one -> one.isActive()
+                                ? one.isStopped || one.divergence != null
+                                : one.isSetAside && !paused.contains(one.cursor.name));
     }
 
     /** Stays connected, hands over nothing, and lets the member's credit run out. */
@@ -402,9 +408,9 @@ public final class SubscriberEngine {
         byte[] plain;
         try {
             SealedRecord record = message.sealedRecord();
-            if (!watch.isSettled(record, item.cameAtMicros)) {
+            if (!watch.isSettled(record, item.cameAtMicros) && message.offset() != assignment.settledOffset) {
                 held = message;
-                awaitKey(assignment, watch, record);
+                awaitKey(assignment, watch, record, message.offset());
                 return;
             }
             var origin = new RecordOrigin(assignment.cursor.partition, message.publisher(), message.sequence());
@@ -419,21 +425,50 @@ public final class SubscriberEngine {
         handler.onMessage(message.openedAs(plain));
     }
 
-    private void awaitKey(Assignment assignment, KeyWatch watch, SealedRecord record) {
+    /**
+     * All partitions wait for a moment. P5: a made-up key's ID takes a quorum to rule out, so after that moment the one partition is
+     * set aside like a paused one, and read again when the answer is there.
+     */
+    private void awaitKey(Assignment assignment, KeyWatch watch, SealedRecord record, long offset) {
         awaitsKey = true;
-        watch.awaitKey(record, assignment.fetcher.route.group, Scheduler.NEVER, assignment::isActive, error -> {
-            awaitsKey = false;
+        Scheduler.Alarm setAside = scheduler.alarm(() -> {
+            assignment.isSetAside = true;
+            assignment.isPaused = true;
+            assignment.fetcher.remove(assignment);
+            goOnAfterKey();
+        });
+        setAside.setIn(PATIENCE_MICROS);
+        watch.awaitKey(record, assignment.fetcher.route.group, Scheduler.NEVER, () -> !assignment.isRetired, error -> {
+            if (assignment.isSetAside) {
+                readAgain(assignment, error == null ? offset : Assignment.NO_OFFSET);
+                return;
+            }
+            setAside.cancel();
             if (error != null && assignment.isActive()) {
                 held = null;
                 assignment.hasDropped = true;
                 backlog.removeIf(item -> item.assignment.equals(assignment));
                 stop(assignment, error);
             }
-            drain.request();
-            if (!isPaused) {
-                fetchersByGroup.values().forEach(Fetcher::onResumed);
-            }
+            goOnAfterKey();
         });
+    }
+
+    private void goOnAfterKey() {
+        awaitsKey = false;
+        drain.request();
+        if (!isPaused) {
+            fetchersByGroup.values().forEach(Fetcher::onResumed);
+        }
+    }
+
+    private void readAgain(Assignment assignment, long settledOffset) {
+        TopicPartition name = assignment.cursor.name;
+        assignment.isSetAside = false;
+        if (!assignment.isRetired && !paused.contains(name)) {
+            open(assignment.topic, name.partition(), assignment.resumeAt, RecoveryCheck::resume);
+            Objects.requireNonNull(assignments.get(name)).settledOffset = settledOffset;
+        }
     }
 
     public void close() {

@@ -456,6 +456,29 @@ public final class Sequencer<M extends OutgoingRecord> {
         return isOwn(trimmed) && isNews && !isAcknowledgement;
     }
 
+    /** A message with a fixed number, if the logged slice has other bytes under that number. The proof need not have been verified. */
+    public @Nullable M conflictingWith(ToClient.Logged holder) {
+        SliceHeader logged = holder.proof().header();
+        for (InFlightSlice<M> slice : leadingSlices().toList()) {
+            if (slice.isPinned() && isOwn(logged) && slice.startsWithin(logged)) {
+                for (int i = 0; i < slice.countBelow(logged.nextSequence()); i++) {
+                    if (loggedCopyOf(slice, i, holder) == null) {
+                        return slice.messages.get(i);
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private byte @Nullable [] loggedCopyOf(InFlightSlice<M> slice, int place, ToClient.Logged holder) {
+        SliceHeader logged = holder.proof().header();
+        int index = (int) (slice.header.firstSequence() + place - logged.firstSequence());
+        return slice.messages
+                .get(place)
+                .match(RecordOrigin.of(logged, index), holder.recordHashes().get(index));
+    }
+
     private boolean isOwn(SliceHeader header) {
         return header.partition() == partition && header.publisher().sharesRowWith(publisher);
     }
@@ -515,9 +538,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             M message = slice.messages.get(i);
             long sequence = slice.header.firstSequence() + i;
             int index = (int) (sequence - proof.header().firstSequence());
-            byte[] same = message.match(
-                    RecordOrigin.of(proof.header(), index),
-                    holder.recordHashes().get(index));
+            byte[] same = loggedCopyOf(slice, i, holder);
             if (same != null) {
                 results.acknowledge(message, new LoggedRecord(same, tree.path(index), proof));
             } else {
