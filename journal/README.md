@@ -68,7 +68,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [founding-without-a-trusted-party](founding-without-a-trusted-party.md) | Each member makes its own keys, and all compare one fingerprint. | Holds |
 | [deciding-together](deciding-together.md) | Every change is a motion that authorities sign. | Amended by [shares-that-come-back](shares-that-come-back.md) |
 | [private-topics](private-topics.md) | A new topic is private, a shared one has a least age, and a gateway serves no unlisted common name of a rival. | Holds |
-| [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | A patch, not merged |
+| [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |

@@ -1,8 +1,6 @@
 # Encrypted topics
 
 One `grep` of a rival's own disk printed a bank's payment. In this design clients seal each record, and nodes only keep two more kinds of governance record.
-**It is not in the product,** because nobody but its author has read it. [encrypted-topics.patch](encrypted-topics.patch) applies to commit 7179d021.
-It has the library, the commands, the gateway, receipts that open one message, a step of the demo, a guide, the formats, and the threat model's list of what still leaks.
 
 ## The traps
 
@@ -13,13 +11,13 @@ It has the library, the commands, the gateway, receipts that open one message, a
 | A publisher shows two readers two texts. | A record holds the hash of its message key, and a grant that of its topic key. | AES-GCM alone, which does not commit to its key. |
 | A court sees one message. | Each message has its own key, from a keyed hash of its text and origin. | A key from the sequence number alone: a message that lost its number to another would share that one's key and nonce. A key from the salt alone: a rival could copy a salt into a record of its own, and ask to have that opened. |
 | A resend has the same bytes. | Sealing is deterministic, and happens when the message gets its number. A resend is compared under each of the topic's keys. | Sealing when the app calls: it is either random, or shows which messages are equal. |
-| A lying node holds a publisher on a retired key. | A lease of 60 s, which each acknowledgement renews for nothing, as its batch names a governance height. A leader can name one that is 10 s old, so two minutes leave slack. | Polling: 15,000 clients would each ask seven members. A rule in the nodes: they would refuse a record that they had already seen. |
+| A lying node holds a publisher on a retired key. | A lease of 60 s, from a quorum of the topic's own group, which each acknowledgement renews for nothing, as its batch names a governance height. A leader can name one that is 10 s old, so two minutes leave slack. | Polling: 15,000 clients would each ask seven members. A rule in the nodes: they would refuse a record that they had already seen. |
 | Trimming drops the keys. | Grants are in the governance log, which is never trimmed, and which every group copies. | A key record in each partition. |
 | A recovery loses a grant and keeps its messages. | Keys follow from the owner's secret. Its next grant hands out the seed of all the keys from before the recovery. Publishers stop until then, since the lost grant may have been a removal. | A hash chain of keys: a grant that was sent and never logged would give its readers the key of the next. |
 | Partition keys leak. | The library hashes them under a key that never changes. | Nothing helps a Kafka producer, which picks the partition itself. |
 | Plaintext gets out. | A record's bytes are private to `OutgoingRecord`, and every message of a topic passes `PublisherEngine.assign`. A client that has known a name as encrypted refuses it as anything else. | |
 
-The price is that an idle publisher needs group 0, that publishers can read, and that a member's apps share one secret.
+The price is that an idle publisher asks a quorum, that publishers can read, and that a member's apps share one secret.
 
 ## The cipher
 
@@ -39,19 +37,22 @@ So records are opened with Tink's AES-GCM, and sealed with the JDK's, which is w
 - Tink's internal class keeps one `Cipher` for each thread, and the JDK refuses to encrypt twice running with one key and nonce. The test of a resend threw.
 - The first rule for grants asked whether the catalog could prove the topic's placement. That depends on how a replayer's ranges are cut, so new clients dropped a grant that the nodes had taken. Only the test on real processes showed it.
 
-## What was tested
+## What two further readings found
 
-The patch's 19 tests pass. No other test has been run with it.
+The first draft passed its 19 tests. Two readers who had not written it then went through it as holders of two members' nodes, keys and apps.
 
-- Thirteen run on simulated time. They cover new and removed readers, resends across a change of key, spoilt and copied records, a forged grant, a trim, and a scripted recovery that loses a removal.
-- Six run on seven processes. They cover the commands, a `grep` of every disk, an opened receipt in the Java verifier, Kafka's Java client, and a quorum that replaces a reader's or the owner's authority key.
-
-## What is missing, in order
-
-1. Format it, and get it through the lint build, which has not yet passed. Rebuild the console's bundles. Renew the vectors and the hashes of the formats, and run the whole check.
-   Expect failures where tests know the columns of `topic list`, the demo's steps, or the governance log of `tally dev`.
-2. Have somebody else attack it. Doubt most the lease in `KeyWatch`, the waiting in `SubscriberEngine`, and that every new profile gets its member's secret. The way in which a message's key is derived is our own arrangement of standard parts.
-3. The second verifier's part compiles, and has never run. Its six vectors are written as code, and not yet generated. The demo's step and the shaded jar's copy of Tink have not run either.
-4. Test it with several groups, a real recovery, faults under load, the gateway's retries, and the options `--earlier-authority` and `--trust-authority`. The simulator does not know it, and its keys come from `SecureRandom`.
-5. A busy publisher in a following group may take ten minutes to notice a recovery of group 0. An owner that has lost its authority key can no longer change its topics' readers.
-6. `tally bench --encrypted` is not built, so the cost in CPU and delay is not measured.
+| Finding | Now |
+|---|---|
+| The gateway kept unkeyed hashes of plain records in a register, which every member stores. A rival could test guesses at a payment. | The register's writes are encrypted under a key of the app's own. |
+| After a member had changed a stolen authority key, and before it had announced a new one, an owner wrapped new keys for the stolen secret. | Only the present authority's key will do. A quorum can thereby block a change of readers that lists its victim, but it could stop the topic anyway. |
+| A grant signed the topic's ID and not its name. In a second log a quorum could give a secret name the ID of a topic that a rival reads. | The name is signed. |
+| A second log, or a lost branch, could show a new client the name as a plain topic. | A profile can list its secret topics. Nothing in the log can help, since the log is what lies. |
+| A trusted authority key was not tied to a member. | It is given with the member's name. |
+| `open` did not check the receipt, so a rival could pass one message off as the one in dispute. | It checks. |
+| A resend was a conflict if another process had sealed the original under a newer key. | A conflict waits for a quorum's word on the keys. |
+| One record with a made-up key's ID stopped all of a subscriber's topics while group 0 had no quorum. | After half a second, only its partition waits. |
+| An idle publisher needed group 0, whatever its topic's group. | It asks the topic's group. |
+| A following group's acknowledgements renewed the lease for ever after a recovery of group 0, which gives out heights again. | Any other height takes a quorum, and so do nine minutes. |
+| The lease outlasted a suspended machine. | A leap of the wall clock ends it. |
+| Any governance record made every busy publisher ask seven members. Any announcement made every client unwrap its keys again, and their number had no bound. | In group 0 the publisher reads on from one member. An authority key announces once, and only the owner's announcements count as news. |
+| An opened receipt can show a text that no reader could open. | That stays, and the verifiers say so. To rule it out, the court would need the topic's key or a verifiable random function, which Tink lacks. |

@@ -171,7 +171,7 @@ public final class KeyWatch {
                     }
                     end.accept(null);
                 },
-                end::accept);
+                end);
         if (group != GroupTree.ROOT) {
             topics.follower(group)
                     .await(
@@ -179,7 +179,7 @@ public final class KeyWatch {
                             Assurance.NONE,
                             deadlineMicros,
                             (catalog, isConfirmed) -> end.accept(null),
-                            end::accept);
+                            end);
         }
     }
 }
