@@ -53,6 +53,8 @@ final class FetchBuffers implements MessageHandler {
     /** A connection with many partitions asks for at most 200 outdated spans a second. */
     private static final long NANOS_PER_RENEWAL = TimeUnit.MILLISECONDS.toNanos(5);
 
+    private record Unreadable(Message message, String why) {}
+
     private final GatewayApp app;
     private final MemoryShare memory;
     private final ScheduledExecutorService thread;
@@ -304,6 +306,11 @@ final class FetchBuffers implements MessageHandler {
     }
 
     @Override
+    public void onUnreadable(ClientException error) {
+        pass(new Unreadable(error.unreadable().orElseThrow(), String.valueOf(error.getMessage())));
+    }
+
+    @Override
     public void onError(ClientException error) {
         app.onError(error);
         pass(error);
@@ -319,41 +326,43 @@ final class FetchBuffers implements MessageHandler {
     private void drain() {
         isDrainDue.set(false);
         for (Object news; (news = arrived.poll()) != null; setFlow()) {
-            if (news instanceof Message message) {
-                take(message);
-            } else if (news instanceof Gap gap) {
-                PartitionBuffer buffer = buffers.get(gap.topicPartition());
-                if (buffer != null && buffer.nextOffset() < gap.toOffset()) {
-                    buffer.error = new ClientException(gap);
+            switch (news) {
+                case Message message -> take(message);
+                case Gap gap -> {
+                    PartitionBuffer buffer = buffers.get(gap.topicPartition());
+                    if (buffer != null && buffer.nextOffset() < gap.toOffset()) {
+                        buffer.error = new ClientException(gap);
+                    }
                 }
-            } else if (news instanceof ClientException error
-                    && error.unreadable().isPresent()) {
-                Message message = error.unreadable().get();
-                PartitionBuffer buffer = buffers.get(message.topicPartition());
-                if (buffer != null && buffer.nextOffset() == message.offset()) {
-                    LOG.warn(
-                            "A consumer of {} gets an error until it seeks past one message. {}",
+                case Unreadable unreadable -> stopAt(unreadable);
+                case ClientException error
+                when error.position().isPresent() -> {
+                    LOG.error(
+                            "A consumer of {} is stopped until it seeks elsewhere or restarts. {}",
                             app.name(),
                             error.getMessage());
-                    buffer.error = new CorruptRecordException(error.getMessage());
+                    PartitionBuffer buffer = buffers.get(error.position().get().topicPartition());
+                    if (buffer != null) {
+                        bytes -= buffer.bytes();
+                        buffer.onDiverged();
+                    }
                 }
-            } else if (news instanceof ClientException error && error.position().isPresent()) {
-                LOG.error(
-                        "A consumer of {} is stopped until it seeks elsewhere or restarts. {}",
-                        app.name(),
-                        error.getMessage());
-                PartitionBuffer buffer = buffers.get(error.position().get().topicPartition());
-                if (buffer != null) {
-                    bytes -= buffer.bytes();
-                    buffer.onDiverged();
+                default -> {
+                    // It does not say which partition has stopped. Starting each again finds that one's own error.
+                    LOG.warn("A consumer of {} must start reading again: {}", app.name(), news);
+                    interrupt();
                 }
-            } else {
-                // It does not say which partition has stopped. Starting each again finds that one's own error.
-                LOG.warn("A consumer of {} must start reading again: {}", app.name(), news);
-                interrupt();
             }
         }
         onNews.run();
+    }
+
+    private void stopAt(Unreadable one) {
+        PartitionBuffer buffer = buffers.get(one.message.topicPartition());
+        if (buffer != null && buffer.nextOffset() == one.message.offset()) {
+            LOG.warn("A consumer of {} gets an error until it seeks past one message. {}", app.name(), one.why);
+            buffer.error = new CorruptRecordException(one.why);
+        }
     }
 
     private void take(Message message) {

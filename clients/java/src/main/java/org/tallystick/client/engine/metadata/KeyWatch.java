@@ -174,12 +174,7 @@ public final class KeyWatch {
                 end);
         if (group != GroupTree.ROOT) {
             topics.follower(group)
-                    .await(
-                            isOver,
-                            Assurance.NONE,
-                            deadlineMicros,
-                            (catalog, isConfirmed) -> end.accept(null),
-                            end);
+                    .await(isOver, Assurance.NONE, deadlineMicros, (catalog, isConfirmed) -> end.accept(null), end);
         }
     }
 }
