@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import java.util.random.RandomGenerator;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,12 +31,13 @@ import org.tallystick.ledger.proof.InvalidProofException;
 
 /** Writes what encrypted topics need to the governance log: members' keys, and the grants of this member's topics. */
 public final class EncryptionEngine {
-    private final TrustedRoster trusted;
+    private final RandomGenerator random;
+private final TrustedRoster trusted;
     private final AdminEngine admin;
     private final TopicDirectory topics;
     private final Routes routes;
 
-    EncryptionEngine(TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) {
+    EncryptionEngine(RandomGenerator random, TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) { this.random = random;
         this.trusted = trusted;
         this.admin = admin;
         this.topics = topics;
@@ -67,7 +69,7 @@ public final class EncryptionEngine {
         Predicate<Catalog> isDone = catalog -> !catalog.keys().grantsOf(topic).isEmpty();
         return withCatalog(catalog -> isDone.test(catalog)
                         ? CompletableFuture.completedFuture(topic)
-                        : log(new GrantWriter(topics.keyHolder, catalog, readers).next(topic), isDone))
+                        : log(new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()), isDone))
                 .thenCompose(logged -> logged);
     }
 
@@ -82,7 +84,7 @@ public final class EncryptionEngine {
                                                 ? "only " + topic.owner() + " says who reads " + name + "."
                                                 : name + " is not encrypted. See `tally propose access`."));
                     }
-                    return withCatalog(catalog -> new GrantWriter(topics.keyHolder, catalog, readers).next(topic))
+                    return withCatalog(catalog -> new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()))
                             .thenCompose(grant -> log(
                                     grant,
                                     catalog -> catalog.keys().grantsOf(topic).stream()

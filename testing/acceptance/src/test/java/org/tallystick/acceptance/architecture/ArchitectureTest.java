@@ -172,8 +172,7 @@ class ArchitectureTest {
                         "Credential",
                         "IdentityClaim",
                         "RosterSignature",
-                        "MotionVote",
-                        "NodeReport",
+                        "MotionVote", "KeyAnnouncement", "KeyGrant", "NodeReport",
                         "ApprovedRecovery$Approval");
     }
 

@@ -25,7 +25,7 @@ import org.tallystick.ledger.roster.Member;
 
 /** Makes a topic's next key, and the grant that hands it out. */
 public final class GrantWriter {
-    private static final SecureRandom RANDOM = new SecureRandom();
+    
 
     private final KeyHolder holder;
     private final Catalog catalog;
@@ -82,7 +82,8 @@ public final class GrantWriter {
                                                 + " has no encryption key for its present authority key. It must run `tally keys announce` once"));
     }
 
-    public KeyGrant next(Topic topic) {
+    /** @param salt one that no other grant has had. It need not be secret */
+public KeyGrant next(Topic topic, long salt) {
         var before = new TopicKeys(topic, catalog, holder);
         Optional<TopicKeyId.Series> last =
                 before.latestGrant().map(grant -> grant.keyId().series());
@@ -91,7 +92,7 @@ public final class GrantWriter {
                     + ". Pass its authority key with --earlier-authority");
         }
         MemberSecret secret = own.lastEntry().getValue();
-        var id = new TopicKeyId(new TopicKeyId.Series(own.lastKey(), catalog.recovery()), RANDOM.nextLong());
+        var id = new TopicKeyId(new TopicKeyId.Series(own.lastKey(), catalog.recovery()), salt);
         TopicKey key = TopicKey.fromSeed(seedOf(secret, topic, id.series()), id);
         var ended = new LinkedHashMap<TopicKeyId.Series, byte[]>();
         own.forEach((generation, earlier) -> {

@@ -28,6 +28,7 @@ public final class KeyWatch {
     private final Scheduler scheduler;
     private final TopicDirectory topics;
     private final Topic topic;
+private final boolean takesUnconfirmed;
 
     private TopicKeys keys;
     private long readHeight;
@@ -37,7 +38,8 @@ public final class KeyWatch {
     /** When the last reading began that a quorum of group 0 has confirmed. */
     private long confirmedAtMicros = LONG_AGO;
 
-    KeyWatch(Scheduler scheduler, TopicDirectory topics, Topic topic, Catalog catalog) {
+    /** @param takesUnconfirmed whether it learns from a log that may be forged, which could hide a later key for ever */
+KeyWatch(Scheduler scheduler, TopicDirectory topics, Topic topic, Catalog catalog, boolean takesUnconfirmed) { this.takesUnconfirmed = takesUnconfirmed;
         this.scheduler = scheduler;
         this.topics = topics;
         this.topic = topic;
@@ -46,7 +48,10 @@ public final class KeyWatch {
         learn(catalog);
     }
 
-    /** It never goes back, though a following group's copy of the log may be behind. */
+    /** For a log that is still being read. */
+void learn(GovernanceReader reader) { if (takesUnconfirmed || !reader.isUnconfirmed()) { learn(reader.catalog()); } }
+
+/** It never goes back, though a following group's copy of the log may be behind. */
     void learn(Catalog catalog) {
         if (!hasRead(catalog.recovery(), catalog.head().height())) {
             readRecovery = catalog.recovery();
@@ -129,8 +134,7 @@ public final class KeyWatch {
     void awaitFirstGrant(Runnable then) {
         topics.governance.await(
                 catalog -> {
-                    learn(catalog);
-                    return keys.hasAnyGrant();
+                    learn(topics.governance); return keys.hasAnyGrant();
                 },
                 Assurance.NONE,
                 scheduler.now() + CONFIRMATION_MICROS,
@@ -157,16 +161,13 @@ public final class KeyWatch {
                 then.accept(error);
             }
         };
-        Predicate<Catalog> isOver = catalog -> {
-            learn(catalog);
+        Predicate<GovernanceReader> isOver = reader -> { learn(reader);
             return done.isDone() || !isWanted.getAsBoolean() || !keys.lacksKeyOf(record);
         };
         topics.governance.await(
-                isOver,
-                Assurance.QUORUM,
-                deadlineMicros,
+                catalog -> isOver.test(topics.governance), Assurance.QUORUM, deadlineMicros, takesUnconfirmed,
                 (catalog, isConfirmed) -> {
-                    if (!isOver.test(catalog) && isConfirmed) {
+                    if (!isOver.test(topics.governance) && isConfirmed) {
                         confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
                     }
                     end.accept(null);
@@ -174,7 +175,7 @@ public final class KeyWatch {
                 end);
         if (group != GroupTree.ROOT) {
             topics.follower(group)
-                    .await(isOver, Assurance.NONE, deadlineMicros, (catalog, isConfirmed) -> end.accept(null), end);
+                    .await(catalog -> isOver.test(topics.follower(group)), Assurance.NONE, deadlineMicros, takesUnconfirmed, (catalog, isConfirmed) -> end.accept(null), end);
         }
     }
 }

@@ -139,7 +139,7 @@ final class NoLaterKeyCheck {
         private void read(GovernanceReader reader) {
             reader.await(
                     catalog -> {
-                        watch.learn(catalog);
+                        watch.learn(reader);
                         return isOver || isProven();
                     },
                     Assurance.NONE,

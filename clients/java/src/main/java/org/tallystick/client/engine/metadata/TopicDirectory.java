@@ -58,7 +58,9 @@ public final class TopicDirectory {
     /** Of the encrypted topics in use, by first partition. */
     private final Map<Integer, KeyWatch> keyWatches = new HashMap<>(0);
 
-    private final LostDecisionsCheck lossCheck;
+    private final Map<Integer, KeyWatch> unconfirmedWatches = new HashMap<>(0);
+
+private final LostDecisionsCheck lossCheck;
 
     private final Set<String> renewing = new HashSet<>(2);
 
@@ -74,7 +76,7 @@ public final class TopicDirectory {
         this.trusted = trusted;
         this.app = app;
         this.routes = routes;
-        this.governance = new GovernanceReader(scheduler, trusted, app, routes.main(GroupTree.ROOT));
+        this.governance = newReader(GroupTree.ROOT);
         this.denials = new DenialChecker(app, governance, this::onLost);
         this.lossCheck = new LostDecisionsCheck(scheduler, trusted, routes.main(GroupTree.ROOT), this::learnKept);
         this.receipts = new ReceiptFactory(trusted);
@@ -96,7 +98,8 @@ public final class TopicDirectory {
 
     /** For an encrypted topic that {@link #find} has found. */
     public KeyWatch keysOf(Topic topic) {
-        return Objects.requireNonNull(keyWatches.get(topic.firstPartition()));
+        KeyWatch watch = keyWatches.get(topic.firstPartition());
+return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(topic.firstPartition()));
     }
 
     /** The client has changed a topic's keys itself. */
@@ -106,6 +109,15 @@ public final class TopicDirectory {
 
     public boolean isLost(Topic topic) {
         return !lost.isEmpty() && lost.contains(topic.firstPartition());
+    }
+
+    /** True for a topic that {@link #findKept} took from an unconfirmed log, until {@link #find} has found the same. */
+    public boolean isUnconfirmed(Topic topic) {
+        Topic found = used.get(topic.name());
+        return found == null
+                || found.firstPartition() != topic.firstPartition()
+                || found.partitionCount() != topic.partitionCount()
+                || found.isEncrypted() != topic.isEncrypted() || !found.groups().equals(topic.groups());
     }
 
     private void onLost(int partition) {
@@ -126,7 +138,7 @@ public final class TopicDirectory {
      * at the end of a turn, never from within this call.
      */
     public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        findProven(name, 0, deadlineMicros, found, failed);
+        findProven(name, 0, deadlineMicros, false, found, failed);
     }
 
     /** Like {@link #find}, without a deadline. For an encrypted topic it also waits until messages may be sealed. */
@@ -157,14 +169,26 @@ public final class TopicDirectory {
 
     /**
      * Like {@link #find}, but not a topic that a recovery has lost, if a quorum of group 0 answers. Otherwise the topic is found
-     * all the same (P5). A publisher can do without this, because a lost topic takes no message.
+     * all the same (P5), and may be one that {@link #isUnconfirmed}. A publisher can do without this, because a lost topic takes no
+     * message.
      */
     public void findKept(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        find(
+        findKept(name, deadlineMicros, true, found, failed);
+    }
+
+    private void findKept(
+            String name,
+            long deadlineMicros,
+            boolean takesUnconfirmed,
+            Consumer<Topic> found,
+            Consumer<ClientException> failed) {
+        findProven(
                 name,
+                0,
                 deadlineMicros,
+                takesUnconfirmed,
                 topic -> {
-                    if (isConfirmed(topic)) {
+                    if (isUnconfirmed(topic) || isConfirmed(topic)) {
                         found.accept(topic);
                     } else {
                         confirm(topic, deadlineMicros, found, failed);
@@ -191,7 +215,7 @@ public final class TopicDirectory {
                 onKept.accept(shown);
             } else {
                 // Every reader now refuses the lost branch, and starts again if it has read that.
-                search(shown.name(), 0, deadlineMicros, onKept, failed);
+                new Search(shown.name(), 0, deadlineMicros, false, onKept, failed).start();
             }
         });
     }
@@ -204,31 +228,27 @@ public final class TopicDirectory {
 
     /** @param proofEpoch the earliest that the checkpoint may be of */
     private void findProven(
-            String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+            String name,
+            int proofEpoch,
+            long deadlineMicros,
+            boolean takesUnconfirmed,
+            Consumer<Topic> found,
+            Consumer<ClientException> failed) {
         Topic known = known(name, proofEpoch);
         if (known != null) {
             scheduler.later(() -> found.accept(known));
         } else {
-            search(name, proofEpoch, deadlineMicros, found, failed);
+            new Search(name, proofEpoch, deadlineMicros, takesUnconfirmed, found, failed).start();
         }
     }
 
-    private void search(
-            String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        var search = new Search(name, proofEpoch, deadlineMicros, found, failed);
-        if (trusted.roster().groups().size() == 1) {
-            search.askRoot();
-        } else {
-            search.askFollower();
-        }
-    }
-
-    /** Like {@link #findKept}, for one partition and within the time that a request may take. */
+    /** Like {@link #findKept}, for one partition and within the time that a request may take. Its topic is never unconfirmed. */
     public void locate(TopicPartition name, Consumer<Place> found, Consumer<ClientException> failed) {
         int index = name.partition();
         findKept(
                 name.topic(),
                 routes.requestDeadline(),
+                false,
                 topic -> {
                     if (index < topic.partitionCount()) {
                         found.accept(new Place(name, topic.partitionId(index), topic.groupOf(index)));
@@ -245,6 +265,7 @@ public final class TopicDirectory {
                 place.name.topic(),
                 receipts.lastRekeying(),
                 routes.requestDeadline(),
+                false,
                 topic -> found.accept(Objects.requireNonNull(receipts.proofOf(place.partition))),
                 failed);
     }
@@ -268,6 +289,7 @@ public final class TopicDirectory {
                     topic,
                     receipts.lastRekeying(),
                     routes.requestDeadline(),
+                    false,
                     renewed -> renewing.remove(topic),
                     error -> renewing.remove(topic));
         }
@@ -278,6 +300,7 @@ public final class TopicDirectory {
         private final String name;
         private final int proofEpoch;
         private final long deadlineMicros;
+        private final boolean takesUnconfirmed;
         private final Consumer<Topic> found;
         private final Consumer<ClientException> failed;
         private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
@@ -290,30 +313,41 @@ public final class TopicDirectory {
                 String name,
                 int proofEpoch,
                 long deadlineMicros,
+                boolean takesUnconfirmed,
                 Consumer<Topic> found,
                 Consumer<ClientException> failed) {
             this.name = name;
             this.proofEpoch = proofEpoch;
             this.deadlineMicros = deadlineMicros;
+            this.takesUnconfirmed = takesUnconfirmed;
             this.found = found;
             this.failed = failed;
         }
 
-        void askFollower() {
+        void start() {
+            if (trusted.roster().groups().size() == 1) {
+                askRoot();
+            } else {
+                askFollower();
+            }
+        }
+
+        private void askFollower() {
             // The group first asked has this long to itself.
             headStart.setIn(SLOW_RETRY_MICROS);
             nextFollower.setIn(2 * SLOW_RETRY_MICROS);
-            follower()
-                    .await(
-                            this::isAnsweredBy,
-                            Assurance.ONE_MEMBER,
-                            deadlineMicros,
-                            (catalog, isConfirmed) -> {
-                                if (!conclude(catalog)) {
-                                    askBoth();
-                                }
-                            },
-                            this::fail);
+            GovernanceReader first = follower();
+            first.await(
+                    this::isAnsweredBy,
+                    Assurance.ONE_MEMBER,
+                    deadlineMicros,
+                    takesUnconfirmed,
+                    (catalog, isConfirmed) -> {
+                        if (!conclude(first, catalog)) {
+                            askBoth();
+                        }
+                    },
+                    this::fail);
         }
 
         /** Both groups may be down, and any other has the proof. One further group is asked at a time, each in turn. */
@@ -331,9 +365,10 @@ public final class TopicDirectory {
                                 this::isAnsweredBy,
                                 Assurance.NONE,
                                 scheduler.now() + TIMEOUT_MICROS,
+                                takesUnconfirmed,
                                 (catalog, isConfirmed) -> {
                                     firstFollower = isOver ? firstFollower : group;
-                                    conclude(catalog);
+                                    conclude(follower(group), catalog);
                                 },
                                 error -> {});
             }
@@ -343,13 +378,14 @@ public final class TopicDirectory {
         private void askBoth() {
             if (!isOver) {
                 askRoot();
-                follower()
-                        .await(
-                                this::isAnsweredBy,
-                                Assurance.NONE,
-                                deadlineMicros,
-                                (catalog, isConfirmed) -> conclude(catalog),
-                                this::fail);
+                GovernanceReader first = follower();
+                first.await(
+                        this::isAnsweredBy,
+                        Assurance.NONE,
+                        deadlineMicros,
+                        takesUnconfirmed,
+                        (catalog, isConfirmed) -> conclude(first, catalog),
+                        this::fail);
             }
         }
 
@@ -365,10 +401,11 @@ public final class TopicDirectory {
                     this::isAnsweredBy,
                     assurance,
                     deadlineMicros,
+                    takesUnconfirmed,
                     (catalog, isConfirmed) -> {
                         if (catalog.topic(name).isEmpty()) {
                             fail(missing(name, catalog));
-                        } else if (!conclude(catalog)) {
+                        } else if (!conclude(governance, catalog)) {
                             // The topic exists, so its checkpoint is due.
                             askRoot(Assurance.NONE);
                         }
@@ -380,16 +417,26 @@ public final class TopicDirectory {
             return isOver
                     || catalog.topic(name)
                             .filter(topic -> catalog.placements().canProve(topic.firstPartition(), proofEpoch))
+                            // The client takes no added group from an unconfirmed log.
+                            .filter(topic -> topic.groups().stream()
+                                    .allMatch(group ->
+                                            group < trusted.roster().groups().size()))
                             .isPresent();
         }
 
         /** Returns false if the look-up goes on. */
-        private boolean conclude(Catalog catalog) {
+        private boolean conclude(GovernanceReader reader, Catalog catalog) {
             if (isAnsweredBy(catalog) && end()) {
                 Topic topic = catalog.topic(name).orElseThrow();
                 String objection = objectionTo(topic);
                 if (objection == null) {
-                    found.accept(use(topic, catalog));
+                                    if (reader.isUnconfirmed()) {
+                    useUnconfirmed(topic, catalog);
+                } else {
+                    use(topic, catalog);
+                }
+                found.accept(topic);
+
                 } else {
                     failed.accept(new ClientException(
                             Failure.NO_KEY,
@@ -432,6 +479,11 @@ public final class TopicDirectory {
 
     Route routeTo(int group) {
         return routes.main(group);
+}
+
+    private GovernanceReader newReader(int group) {
+        return new GovernanceReader(
+                scheduler, trusted, app, routes.main(group), routes.main(GroupTree.ROOT).rosterCheck);
     }
 
     private GovernanceReader follower() {
@@ -444,27 +496,32 @@ public final class TopicDirectory {
 
     GovernanceReader follower(int group) {
         return followers.computeIfAbsent(group, ignored -> {
-            var reader = new GovernanceReader(scheduler, trusted, app, routes.main(group));
+            var reader = newReader(group);
             reader.learnKept();
             return reader;
         });
     }
 
     /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
-    private Topic use(Topic topic, Catalog catalog) {
+    private void use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
         lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
         if (topic.isEncrypted()) {
             keyWatches
-                    .computeIfAbsent(topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog))
+                    .computeIfAbsent(topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog, false))
                     .learn(catalog);
         }
-        return topic;
+        
     }
 
-    private ClientException missing(String name, Catalog catalog) {
+    /** P5: only the owner can sign a grant, so a reader may take keys from a log that may be forged. A publisher never does. */
+private void useUnconfirmed(Topic topic, Catalog catalog) {
+trusted.learnUnconfirmedHosts(topic);
+if (topic.isEncrypted()) { unconfirmedWatches.put(topic.firstPartition(), new KeyWatch(scheduler, this, topic, catalog, true)); } }
+
+private ClientException missing(String name, Catalog catalog) {
         Topic deleted = catalog.everCreated(name).orElse(null);
         if (deleted != null) {
             return new ClientException(Failure.NO_SUCH_TOPIC, DenialChecker.deleted(deleted));
