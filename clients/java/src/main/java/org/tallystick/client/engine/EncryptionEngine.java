@@ -1,12 +1,12 @@
 package org.tallystick.client.engine;
 
-import java.util.random.RandomGenerator;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.tallystick.client.engine.keys.GrantWriter;
 import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.engine.metadata.GovernanceReader;
@@ -32,12 +32,14 @@ import org.tallystick.ledger.proof.InvalidProofException;
 /** Writes what encrypted topics need to the governance log: members' keys, and the grants of this member's topics. */
 public final class EncryptionEngine {
     private final RandomGenerator random;
-private final TrustedRoster trusted;
+    private final TrustedRoster trusted;
     private final AdminEngine admin;
     private final TopicDirectory topics;
     private final Routes routes;
 
-    EncryptionEngine(RandomGenerator random, TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) { this.random = random;
+    EncryptionEngine(
+            RandomGenerator random, TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) {
+        this.random = random;
         this.trusted = trusted;
         this.admin = admin;
         this.topics = topics;
@@ -69,7 +71,9 @@ private final TrustedRoster trusted;
         Predicate<Catalog> isDone = catalog -> !catalog.keys().grantsOf(topic).isEmpty();
         return withCatalog(catalog -> isDone.test(catalog)
                         ? CompletableFuture.completedFuture(topic)
-                        : log(new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()), isDone))
+                        : log(
+                                new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()),
+                                isDone))
                 .thenCompose(logged -> logged);
     }
 
@@ -84,7 +88,8 @@ private final TrustedRoster trusted;
                                                 ? "only " + topic.owner() + " says who reads " + name + "."
                                                 : name + " is not encrypted. See `tally propose access`."));
                     }
-                    return withCatalog(catalog -> new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()))
+                    return withCatalog(catalog ->
+                                    new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()))
                             .thenCompose(grant -> log(
                                     grant,
                                     catalog -> catalog.keys().grantsOf(topic).stream()

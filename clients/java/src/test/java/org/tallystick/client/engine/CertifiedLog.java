@@ -112,7 +112,7 @@ public final class CertifiedLog {
 
     public SigningKey authority(int member) {
         return authorities.get(member);
-}
+    }
 
     /** From now on, and in all that is logged already, the certificates are signed with the keys of that roster. */
     public void signWith(Roster latest, Map<Integer, PrivateKeys> newKeys) {

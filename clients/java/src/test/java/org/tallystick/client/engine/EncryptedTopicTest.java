@@ -423,7 +423,8 @@ class EncryptedTopicTest {
                 .encrypted();
         exchange.await(courier.publisher().sendCommand(early));
         Topic topic = exchange.log.catalog.topic(early.name()).orElseThrow();
-        KeyGrant grant = new GrantWriter(new KeyHolder(courier.identity), exchange.log.catalog, WITHOUT_2).next(topic, 1);
+        KeyGrant grant =
+                new GrantWriter(new KeyHolder(courier.identity), exchange.log.catalog, WITHOUT_2).next(topic, 1);
         exchange.await(courier.publisher().sendCommand(grant));
         assertThat(exchange.log.catalog.keys().grantsOf(topic)).isEmpty();
         exchange.statePlacements();

@@ -172,7 +172,10 @@ class ArchitectureTest {
                         "Credential",
                         "IdentityClaim",
                         "RosterSignature",
-                        "MotionVote", "KeyAnnouncement", "KeyGrant", "NodeReport",
+                        "MotionVote",
+                        "KeyAnnouncement",
+                        "KeyGrant",
+                        "NodeReport",
                         "ApprovedRecovery$Approval");
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.keys;
 
-import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
@@ -25,7 +24,6 @@ import org.tallystick.ledger.roster.Member;
 
 /** Makes a topic's next key, and the grant that hands it out. */
 public final class GrantWriter {
-    
 
     private final KeyHolder holder;
     private final Catalog catalog;
@@ -83,7 +81,7 @@ public final class GrantWriter {
     }
 
     /** @param salt one that no other grant has had. It need not be secret */
-public KeyGrant next(Topic topic, long salt) {
+    public KeyGrant next(Topic topic, long salt) {
         var before = new TopicKeys(topic, catalog, holder);
         Optional<TopicKeyId.Series> last =
                 before.latestGrant().map(grant -> grant.keyId().series());

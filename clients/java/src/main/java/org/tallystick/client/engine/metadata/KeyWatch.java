@@ -28,7 +28,7 @@ public final class KeyWatch {
     private final Scheduler scheduler;
     private final TopicDirectory topics;
     private final Topic topic;
-private final boolean takesUnconfirmed;
+    private final boolean takesUnconfirmed;
 
     private TopicKeys keys;
     private long readHeight;
@@ -39,7 +39,8 @@ private final boolean takesUnconfirmed;
     private long confirmedAtMicros = LONG_AGO;
 
     /** @param takesUnconfirmed whether it learns from a log that may be forged, which could hide a later key for ever */
-KeyWatch(Scheduler scheduler, TopicDirectory topics, Topic topic, Catalog catalog, boolean takesUnconfirmed) { this.takesUnconfirmed = takesUnconfirmed;
+    KeyWatch(Scheduler scheduler, TopicDirectory topics, Topic topic, Catalog catalog, boolean takesUnconfirmed) {
+        this.takesUnconfirmed = takesUnconfirmed;
         this.scheduler = scheduler;
         this.topics = topics;
         this.topic = topic;
@@ -49,9 +50,13 @@ KeyWatch(Scheduler scheduler, TopicDirectory topics, Topic topic, Catalog catalo
     }
 
     /** For a log that is still being read. */
-void learn(GovernanceReader reader) { if (takesUnconfirmed || !reader.isUnconfirmed()) { learn(reader.catalog()); } }
+    void learn(GovernanceReader reader) {
+        if (takesUnconfirmed || !reader.isUnconfirmed()) {
+            learn(reader.catalog());
+        }
+    }
 
-/** It never goes back, though a following group's copy of the log may be behind. */
+    /** It never goes back, though a following group's copy of the log may be behind. */
     void learn(Catalog catalog) {
         if (!hasRead(catalog.recovery(), catalog.head().height())) {
             readRecovery = catalog.recovery();
@@ -134,7 +139,8 @@ void learn(GovernanceReader reader) { if (takesUnconfirmed || !reader.isUnconfir
     void awaitFirstGrant(Runnable then) {
         topics.governance.await(
                 catalog -> {
-                    learn(topics.governance); return keys.hasAnyGrant();
+                    learn(topics.governance);
+                    return keys.hasAnyGrant();
                 },
                 Assurance.NONE,
                 scheduler.now() + CONFIRMATION_MICROS,
@@ -161,11 +167,15 @@ void learn(GovernanceReader reader) { if (takesUnconfirmed || !reader.isUnconfir
                 then.accept(error);
             }
         };
-        Predicate<GovernanceReader> isOver = reader -> { learn(reader);
+        Predicate<GovernanceReader> isOver = reader -> {
+            learn(reader);
             return done.isDone() || !isWanted.getAsBoolean() || !keys.lacksKeyOf(record);
         };
         topics.governance.await(
-                catalog -> isOver.test(topics.governance), Assurance.QUORUM, deadlineMicros, takesUnconfirmed,
+                catalog -> isOver.test(topics.governance),
+                Assurance.QUORUM,
+                deadlineMicros,
+                takesUnconfirmed,
                 (catalog, isConfirmed) -> {
                     if (!isOver.test(topics.governance) && isConfirmed) {
                         confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
@@ -175,7 +185,13 @@ void learn(GovernanceReader reader) { if (takesUnconfirmed || !reader.isUnconfir
                 end);
         if (group != GroupTree.ROOT) {
             topics.follower(group)
-                    .await(catalog -> isOver.test(topics.follower(group)), Assurance.NONE, deadlineMicros, takesUnconfirmed, (catalog, isConfirmed) -> end.accept(null), end);
+                    .await(
+                            catalog -> isOver.test(topics.follower(group)),
+                            Assurance.NONE,
+                            deadlineMicros,
+                            takesUnconfirmed,
+                            (catalog, isConfirmed) -> end.accept(null),
+                            end);
         }
     }
 }

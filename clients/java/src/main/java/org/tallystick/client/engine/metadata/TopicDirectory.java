@@ -60,7 +60,7 @@ public final class TopicDirectory {
 
     private final Map<Integer, KeyWatch> unconfirmedWatches = new HashMap<>(0);
 
-private final LostDecisionsCheck lossCheck;
+    private final LostDecisionsCheck lossCheck;
 
     private final Set<String> renewing = new HashSet<>(2);
 
@@ -99,7 +99,7 @@ private final LostDecisionsCheck lossCheck;
     /** For an encrypted topic that {@link #find} has found. */
     public KeyWatch keysOf(Topic topic) {
         KeyWatch watch = keyWatches.get(topic.firstPartition());
-return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(topic.firstPartition()));
+        return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(topic.firstPartition()));
     }
 
     /** The client has changed a topic's keys itself. */
@@ -117,7 +117,8 @@ return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(top
         return found == null
                 || found.firstPartition() != topic.firstPartition()
                 || found.partitionCount() != topic.partitionCount()
-                || found.isEncrypted() != topic.isEncrypted() || !found.groups().equals(topic.groups());
+                || found.isEncrypted() != topic.isEncrypted()
+                || !found.groups().equals(topic.groups());
     }
 
     private void onLost(int partition) {
@@ -430,12 +431,12 @@ return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(top
                 Topic topic = catalog.topic(name).orElseThrow();
                 String objection = objectionTo(topic);
                 if (objection == null) {
-                                    if (reader.isUnconfirmed()) {
-                    useUnconfirmed(topic, catalog);
-                } else {
-                    use(topic, catalog);
-                }
-                found.accept(topic);
+                    if (reader.isUnconfirmed()) {
+                        useUnconfirmed(topic, catalog);
+                    } else {
+                        use(topic, catalog);
+                    }
+                    found.accept(topic);
 
                 } else {
                     failed.accept(new ClientException(
@@ -479,7 +480,7 @@ return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(top
 
     Route routeTo(int group) {
         return routes.main(group);
-}
+    }
 
     private GovernanceReader newReader(int group) {
         return new GovernanceReader(
@@ -510,18 +511,21 @@ return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(top
         trusted.learnHosts(topic);
         if (topic.isEncrypted()) {
             keyWatches
-                    .computeIfAbsent(topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog, false))
+                    .computeIfAbsent(
+                            topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog, false))
                     .learn(catalog);
         }
-        
     }
 
     /** P5: only the owner can sign a grant, so a reader may take keys from a log that may be forged. A publisher never does. */
-private void useUnconfirmed(Topic topic, Catalog catalog) {
-trusted.learnUnconfirmedHosts(topic);
-if (topic.isEncrypted()) { unconfirmedWatches.put(topic.firstPartition(), new KeyWatch(scheduler, this, topic, catalog, true)); } }
+    private void useUnconfirmed(Topic topic, Catalog catalog) {
+        trusted.learnUnconfirmedHosts(topic);
+        if (topic.isEncrypted()) {
+            unconfirmedWatches.put(topic.firstPartition(), new KeyWatch(scheduler, this, topic, catalog, true));
+        }
+    }
 
-private ClientException missing(String name, Catalog catalog) {
+    private ClientException missing(String name, Catalog catalog) {
         Topic deleted = catalog.everCreated(name).orElse(null);
         if (deleted != null) {
             return new ClientException(Failure.NO_SUCH_TOPIC, DenialChecker.deleted(deleted));

@@ -537,7 +537,7 @@ public final class SubscriberEngine {
         assignment.isSetAside = false;
         if (!assignment.isRetired && !paused.contains(name)) {
             reopen(assignment);
-Objects.requireNonNull(assignments.get(name)).settledOffset = settledOffset;
+            Objects.requireNonNull(assignments.get(name)).settledOffset = settledOffset;
         }
     }
 
