@@ -67,8 +67,16 @@ final class TopicOptions {
             names = "--readers",
             paramLabel = "LIST",
             description =
-                    "Who may read. Default: the owner's apps. Adding to it later takes a quorum. Every member's node holds the messages all the same.")
+                    "Who may read. Default: the owner's apps. Adding to it later takes a quorum. Every member's node holds the messages all the same, and can read them without --encrypted.")
     private @Nullable AppSet readers;
+
+    // It keeps the messages from the other members, so turn it on if they must not read them. It is off by default,
+    // because a member that loses its authority key loses them too. See journal/encrypted-topics.md.
+    @Option(
+            names = "--encrypted",
+            description =
+                    "Only the owner and the readers' members can open its messages. The owner alone changes the readers.")
+    private boolean isEncrypted;
 
     CreateTopic command() {
         return new CreateTopic(
@@ -78,6 +86,8 @@ final class TopicOptions {
                 checksSignatures,
                 spread,
                 publishers,
-                readers);
+                readers,
+                false,
+                isEncrypted);
     }
 }
