@@ -3,7 +3,6 @@ package org.tallystick.bench.folder;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.bench.machine.CoreWaits.ThreadUse;
 import org.tallystick.bench.workload.FaultSpec;
 
 /**

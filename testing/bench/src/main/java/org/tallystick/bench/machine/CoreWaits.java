@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.tallystick.bench.folder.ThreadUse;
 
 /**
  * How long a process's threads were ready to run but had no core, as Linux counts it. CPU time does not show this: a
@@ -19,13 +20,6 @@ public final class CoreWaits {
     private static final Pattern HOUSEKEEPING = Pattern.compile("C[12] Compiler|GC Thread|G1 ");
 
     private static final Pattern NUMBERING = Pattern.compile("[-#0-9\\s]*$");
-
-    /** @param runs how often a thread was given a core, which is about how often it was woken */
-    public record ThreadUse(double cpuSeconds, double runs) {
-        public ThreadUse plus(ThreadUse other) {
-            return new ThreadUse(cpuSeconds + other.cpuSeconds, runs + other.runs);
-        }
-    }
 
     /**
      * Seconds since the reading before.

@@ -19,7 +19,7 @@ import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.folder.RowFile;
 import org.tallystick.bench.folder.RunFolder;
-import org.tallystick.bench.machine.CoreWaits.ThreadUse;
+import org.tallystick.bench.folder.ThreadUse;
 import org.tallystick.bench.schedule.PlannedMessage;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.RunLayout;

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.bench.folder.ThreadUse;
 
 class CoreWaitsTest {
     @TempDir
@@ -31,11 +32,7 @@ class CoreWaitsTest {
                         0.75,
                         0.25,
                         0.75,
-                        Map.of(
-                                "client",
-                                new CoreWaits.ThreadUse(0.5, 0),
-                                "C2 CompilerThre",
-                                new CoreWaits.ThreadUse(0.5, 7))));
+                        Map.of("client", new ThreadUse(0.5, 0), "C2 CompilerThre", new ThreadUse(0.5, 7))));
     }
 
     @Test
