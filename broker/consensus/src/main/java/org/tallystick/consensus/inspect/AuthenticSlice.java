@@ -26,7 +26,7 @@ public final class AuthenticSlice implements SliceVerdict {
         this.checker = checker;
         this.submission = submission;
         this.isSigned = isSigned;
-        governanceCostBytes = submission.header().partition() == Catalog.GOVERNANCE_PARTITION
+        governanceCostBytes = submission.slice().partition() == Catalog.GOVERNANCE_PARTITION
                 ? GovernanceShares.costOf(submission.slice())
                 : 0;
     }
@@ -52,8 +52,7 @@ public final class AuthenticSlice implements SliceVerdict {
 
     /** True if only its tag vouches for it, and an app of its member has since been caught abusing tags. */
     public boolean restsOnSuspectTag() {
-        return !isSigned
-                && checker.suspects(submission.header().publisher().app().member());
+        return !isSigned && checker.suspects(submission.slice().member());
     }
 
     /** True if the roster has voided its credential since it was checked. */
@@ -74,8 +73,7 @@ public final class AuthenticSlice implements SliceVerdict {
 
     /** Takes over what was found out about another copy. Returns false if that is not the same slice. */
     public boolean learnFrom(AuthenticSlice copy) {
-        boolean isSame =
-                submission.slice().digest().equals(copy.submission.slice().digest());
+        boolean isSame = submission.slice().isSameAs(copy.submission.slice());
         isSigned |= isSame && copy.isSigned;
         return isSame;
     }

@@ -38,7 +38,6 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -203,28 +202,32 @@ public final class Inspector {
         var partitions = new IntHashSet(2 * proposal.entries().size());
         for (int i = 0; i < proposal.entries().size(); i++) {
             Proposal.Entry entry = proposal.entries().get(i);
-            BatchHeader header = entry.batch().header();
-            check(partitions.add(header.partition()), "a proposal names a partition twice");
+            Batch batch = entry.batch();
+            check(partitions.add(batch.partition()), "a proposal names a partition twice");
             check(
-                    LeaderSchedule.leader(header.partition(), entry.view(), seat.size()) == result.sender(),
+                    LeaderSchedule.leader(batch.partition(), entry.view(), seat.size()) == result.sender(),
                     "a proposal is not its leader's");
             check(
-                    header.group() == seat.groupId()
-                            && result.roster().seatHistory().allows(header.epoch(), header.governanceHeight()),
+                    batch.group() == seat.groupId()
+                            && result.roster().seatHistory().allows(batch.epoch(), batch.governanceHeight()),
                     "a batch is for another group or epoch");
             if (!entry.authenticators().isEmpty()) {
-                check(entry.authenticators().size() == entry.batch().slices().size(), "a batch lacks authenticators");
+                check(entry.authenticators().size() == batch.sliceCount(), "a batch lacks authenticators");
                 admitted.set(i, tagsSuffice || sliceAuthenticator.admits(entry, result));
             }
             // No credential has been checked for the rest, and the replica keeps its accounts by member.
-            check(admitted.get(i) || namesOnlyMembers(entry.batch()), "a slice is of no member");
+            check(admitted.get(i) || namesOnlyMembers(batch), "a slice is of no member");
         }
         return admitted;
     }
 
     private boolean namesOnlyMembers(Batch batch) {
-        return batch.slices().stream()
-                .allMatch(slice -> slice.header().publisher().app().member() < seat.size());
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            if (batch.slice(i).member() >= seat.size()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void verifyEnvelope(Verifier verifier, int sender, Envelope envelope) throws InvalidProofException {

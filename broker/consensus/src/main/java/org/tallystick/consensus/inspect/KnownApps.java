@@ -22,7 +22,7 @@ import org.tallystick.ledger.roster.Roster;
  */
 final class KnownApps {
     private static final int REMEMBERED_CREDENTIALS = 100_000;
-    private static final int RECENT_PUBLISHERS = 1 << 17;
+    private static final int RECENT_CREDENTIALS = 1 << 17;
 
     static final class App {
         final int issuer;
@@ -35,14 +35,18 @@ final class KnownApps {
 
         private final VerifyingKey authority;
 
+        /** Its byte form, which a slice can compare without decoding its own. */
+        private final byte[] credential;
+
         /** An epoch in which that key's credentials were found to count. A lost update only costs a second look. */
         private int validIn = -1;
 
-        private App(int issuer, int firstEpoch, VerifyingKey authority, VerifyingKey key, @Nullable TagKey tagKey) {
+        private App(Credential credential, int firstEpoch, VerifyingKey authority, @Nullable TagKey tagKey) {
+            this.credential = credential.encode();
             this.authority = authority;
-            this.issuer = issuer;
+            this.issuer = credential.app().member();
             this.firstEpoch = firstEpoch;
-            this.key = key;
+            this.key = credential.app().keys().signing();
             this.tagKey = tagKey;
         }
 
@@ -51,14 +55,12 @@ final class KnownApps {
         }
     }
 
-    private record Recent(PublisherId publisher, Signature issuerSignature, App app) {}
-
     private final Supplier<Roster> rosters;
     private final AgreementSecret secret;
     private final LongAdder checks = new LongAdder();
 
-    /** In front of the cache, and shared without locks: entries are immutable, and a lost one is only made again. */
-    private final @Nullable Recent[] recent = new Recent[RECENT_PUBLISHERS];
+    /** In front of the cache, and shared without locks: what identifies an entry is final, and a lost one is only found again. */
+    private final @Nullable App[] recent = new App[RECENT_CREDENTIALS];
 
     private final Cache<Credential, App> byCredential = Caffeine.newBuilder()
             .maximumSize(REMEMBERED_CREDENTIALS)
@@ -89,34 +91,31 @@ final class KnownApps {
     /** Null if no authority of its seat ever issued the credential. */
     @Nullable
     App find(Slice slice) {
-        return find(slice.header().publisher(), slice.issuerSignature());
+        App app = remembered(slice);
+        return app != null ? app : find(slice.publisher(), slice.issuerSignature());
     }
 
     @Nullable
     App find(PublisherId publisher, Signature issuerSignature) {
-        App app = remembered(publisher, issuerSignature);
-        return app != null ? app : check(new Credential(publisher.app(), issuerSignature));
+        var credential = new Credential(publisher.app(), issuerSignature);
+        App app = byCredential.getIfPresent(credential);
+        return app != null ? app : check(credential);
     }
 
     /** Null if finding out would take public-key work. */
     @Nullable
     App remembered(Slice slice) {
-        return remembered(slice.header().publisher(), slice.issuerSignature());
-    }
-
-    private @Nullable App remembered(PublisherId publisher, Signature issuerSignature) {
-        int slot = publisher.hashCode() & (RECENT_PUBLISHERS - 1);
-        // Two places for each, or a few busy publishers would keep pushing each other out.
+        int slot = slice.credentialHashCode() & (RECENT_CREDENTIALS - 1);
+        // Two places for each, or a few busy apps would keep pushing each other out.
         for (int way = 0; way < 2; way++) {
-            Recent entry = recent[slot ^ way];
-            if (entry != null && entry.publisher.equals(publisher) && entry.issuerSignature.equals(issuerSignature)) {
-                return entry.app;
+            App app = recent[slot ^ way];
+            if (app != null && slice.hasCredential(app.credential)) {
+                return app;
             }
         }
-        App app = byCredential.getIfPresent(new Credential(publisher.app(), issuerSignature));
+        App app = byCredential.getIfPresent(new Credential(slice.publisher().app(), slice.issuerSignature()));
         if (app != null) {
-            recent[recent[slot] == null || recent[slot ^ 1] != null ? slot : slot ^ 1] =
-                    new Recent(publisher, issuerSignature, app);
+            recent[recent[slot] == null || recent[slot ^ 1] != null ? slot : slot ^ 1] = app;
         }
         return app;
     }
@@ -130,10 +129,9 @@ final class KnownApps {
         }
         var id = credential.app();
         var app = new App(
-                id.member(),
+                credential,
                 roster.seatHistory().firstEpochOf(id.member(), authority),
                 authority,
-                id.keys().signing(),
                 secret.agree(id.keys().agreement(), roster.exchange(), id).orElse(null));
         byCredential.put(credential, app);
         return app;

@@ -191,7 +191,7 @@ final class SliceAuthenticator {
      * this one, or a leader could log a successor's message under the name of the member that it replaced (P10).
      */
     private boolean countsIn(Batch batch, App app) {
-        return app.firstEpoch <= batch.header().epoch() && !apps.isVoid(app);
+        return app.firstEpoch <= batch.epoch() && !apps.isVoid(app);
     }
 
     /**
@@ -282,7 +282,7 @@ final class SliceAuthenticator {
     }
 
     private static boolean isGovernance(Slice slice) {
-        return slice.header().partition() == Catalog.GOVERNANCE_PARTITION;
+        return slice.partition() == Catalog.GOVERNANCE_PARTITION;
     }
 
     private boolean isOversizedCommand(Slice slice) {

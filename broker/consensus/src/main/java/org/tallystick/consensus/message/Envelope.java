@@ -39,7 +39,11 @@ public final class Envelope implements PeerMessage {
     private static MerkleTree treeOf(List<Statement> statements) {
         MalformedException.require(!statements.isEmpty(), "an envelope is empty");
         MalformedException.requireAtMost(MAX_STATEMENTS, statements);
-        return new MerkleTree(statements.stream().map(MerkleTree::leafHash).toList());
+        var tree = new MerkleTree.Builder(statements.size());
+        for (Statement statement : statements) {
+            tree.add(statement);
+        }
+        return tree.build();
     }
 
     public int signer() {

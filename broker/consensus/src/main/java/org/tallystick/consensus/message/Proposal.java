@@ -3,6 +3,7 @@ package org.tallystick.consensus.message;
 import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
 import static org.tallystick.ledger.codec.MalformedException.requireU64;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -52,9 +53,11 @@ public final class Proposal implements PeerMessage {
 
     public Proposal(List<Entry> entries) {
         this.entries = List.copyOf(entries);
-        bundle = new Bundle(entries.stream()
-                .map(entry -> Leaf.of(entry.view(), entry.batch()))
-                .toList());
+        var leaves = new ArrayList<Leaf>(entries.size());
+        for (Entry entry : this.entries) {
+            leaves.add(Leaf.of(entry.view(), entry.batch()));
+        }
+        bundle = new Bundle(leaves);
     }
 
     public List<Entry> entries() {

@@ -21,7 +21,7 @@ public sealed interface Statement extends Encodable {
     record Vote(Phase phase, BundleId bundle, LeafSet leaves) implements Statement {
         @Override
         public void write(ByteWriter out) {
-            out.put(phase.statement(bundle, leaves));
+            phase.writeStatement(bundle, leaves, out);
         }
     }
 

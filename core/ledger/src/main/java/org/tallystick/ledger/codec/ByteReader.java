@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -146,9 +145,18 @@ public final class ByteReader {
     }
 
     public byte[] bytes(int maxLength) {
+        return raw(lengthUpTo(maxLength));
+    }
+
+    /** Moves past what {@link #bytes} would return. */
+    public void skipBytes(int maxLength) {
+        skip(lengthUpTo(maxLength));
+    }
+
+    private int lengthUpTo(int maxLength) {
         int length = u32();
         require(length <= maxLength, "a byte string is too long");
-        return raw(length);
+        return length;
     }
 
     public String string(int maxBytes) {
@@ -179,7 +187,7 @@ public final class ByteReader {
         for (int i = 0; i < count; i++) {
             items.add(read.apply(this));
         }
-        return Collections.unmodifiableList(items);
+        return List.copyOf(items);
     }
 
     public void skip(int length) {

@@ -35,7 +35,7 @@ public record Digest(long a, long b, long c, long d) implements Encodable, Compa
     }
 
     public static Digest read(ByteReader in) {
-        return in.fixed(BYTES, Digest::at);
+        return new Digest(in.i64(), in.i64(), in.i64(), in.i64());
     }
 
     @Override
@@ -47,8 +47,11 @@ public record Digest(long a, long b, long c, long d) implements Encodable, Compa
     // Written out, because a record's own are slow until the last compiler has reached every caller.
     @Override
     public boolean equals(@Nullable Object other) {
-        return this == other
-                || (other instanceof Digest that && a == that.a && b == that.b && c == that.c && d == that.d);
+        return this == other || (other instanceof Digest that && hasWords(that.a, that.b, that.c, that.d));
+    }
+
+    public boolean hasWords(long first, long second, long third, long fourth) {
+        return a == first && b == second && c == third && d == fourth;
     }
 
     @Override

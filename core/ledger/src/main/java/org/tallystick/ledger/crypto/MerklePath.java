@@ -63,14 +63,10 @@ public final class MerklePath implements Encodable {
         return Digest.at(hash, 0);
     }
 
+    /** Up to where its path meets that of the last leaf, each node has a sibling. Above that, only right children have. */
     static int length(long index, long size) {
-        int length = 0;
-        for (long position = index, width = size; width > 1; position /= 2, width = (width + 1) / 2) {
-            if ((position ^ 1) < width) {
-                length++;
-            }
-        }
-        return length;
+        int levelsBelow = Long.SIZE - Long.numberOfLeadingZeros(index ^ (size - 1));
+        return levelsBelow + Long.bitCount(index >>> levelsBelow);
     }
 
     public int sizeBytes() {
@@ -81,6 +77,11 @@ public final class MerklePath implements Encodable {
     public static int sizeBytes(int index, int size) {
         require(index < size, "a path starts outside its tree");
         return 4 + Digest.BYTES * length(index, size);
+    }
+
+    /** Moves past one, making the same checks as {@link #read}. */
+    public static void skip(ByteReader in) {
+        in.skip(sizeBytes(in.peekU16(0), in.peekU16(2)));
     }
 
     public static MerklePath read(ByteReader in) {

@@ -1,6 +1,7 @@
 package org.tallystick.ledger.crypto;
 
 import java.util.List;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 
 /** An RFC 6962 tree with at least one leaf. A root does not fix the size, so sign or hash the size beside it. */
@@ -10,12 +11,51 @@ public final class MerkleTree {
     /** Level after level, from the leaves to the root. One array costs the collector far less than many hashes. */
     private final byte[] nodes;
 
+    /** Takes a tree's leaves in order, and hashes each straight into its place. It belongs to the thread that made it. */
+    public static final class Builder {
+        private final Sha256 sha = Sha256.local();
+        private final int size;
+        private final byte[] nodes;
+        private int added;
+
+        public Builder(int size) {
+            this.size = size;
+            nodes = new byte[countNodes(size) * Digest.BYTES];
+        }
+
+        /** As for {@link Sha256#hash}, its {@code write} must not itself hash anything. */
+        public void add(Encodable leaf) {
+            leaf.write(sha.start(Sha256.Domain.TREE_LEAF));
+            sha.finishInto(nodes, added++ * Digest.BYTES);
+        }
+
+        public void add(byte[] leaf, int from, int length) {
+            sha.hashInto(Sha256.Domain.TREE_LEAF, leaf, from, length, nodes, added++ * Digest.BYTES);
+        }
+
+        public void addHash(Digest leafHash) {
+            leafHash.copyTo(nodes, added++ * Digest.BYTES);
+        }
+
+        public MerkleTree build() {
+            if (added != size) {
+                throw new IllegalStateException("A tree of " + size + " leaves was given " + added);
+            }
+            return new MerkleTree(size, nodes);
+        }
+    }
+
     public MerkleTree(List<Digest> leafHashes) {
-        if (leafHashes.isEmpty()) {
+        this(leafHashes.size(), packed(leafHashes, countNodes(leafHashes.size())));
+    }
+
+    /** @param nodes holds the leaves, and has room for the rest */
+    private MerkleTree(int size, byte[] nodes) {
+        if (size == 0) {
             throw new IllegalArgumentException("A tree needs a leaf");
         }
-        size = leafHashes.size();
-        nodes = packed(leafHashes, countNodes(size));
+        this.size = size;
+        this.nodes = nodes;
         // Pairing neighbours and promoting an odd last node gives the same tree as the RFC's recursive split.
         Sha256 sha = Sha256.local();
         int from = 0;
@@ -65,6 +105,10 @@ public final class MerkleTree {
 
     public int size() {
         return size;
+    }
+
+    public List<Digest> leafHashes() {
+        return new ByteReader(nodes).repeat(size, Digest::read);
     }
 
     public Digest root() {

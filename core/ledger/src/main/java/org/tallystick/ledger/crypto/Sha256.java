@@ -43,23 +43,39 @@ public final class Sha256 {
 
     /** Hashes a small value. Its {@code write} must not itself hash anything, because the buffer is shared. */
     public static Digest hash(Domain domain, Encodable value) {
-        Sha256 local = LOCAL.get();
-        ByteWriter out = local.scratch.clear().u8(domain.ordinal());
-        value.write(out);
-        local.finish(out.array(), 0, out.size(), local.result, 0);
-        return Digest.at(local.result, 0);
+        Sha256 local = local();
+        value.write(local.start(domain));
+        return local.finish();
     }
 
     public static Digest hash(Domain domain, byte[] bytes, int from, int length) {
-        Sha256 local = LOCAL.get();
-        local.engine.update((byte) domain.ordinal());
-        local.finish(bytes, from, length, local.result, 0);
+        Sha256 local = local();
+        local.hashInto(domain, bytes, from, length, local.result, 0);
         return Digest.at(local.result, 0);
     }
 
-    /** This thread's own, for a run of {@link #join}s. */
-    static Sha256 local() {
+    /** This thread's own. */
+    public static Sha256 local() {
         return LOCAL.get();
+    }
+
+    /** Returns where to write a small value. Hash nothing else on this thread until you {@link #finish}. */
+    public ByteWriter start(Domain domain) {
+        return scratch.clear().u8(domain.ordinal());
+    }
+
+    public Digest finish() {
+        finishInto(result, 0);
+        return Digest.at(result, 0);
+    }
+
+    void finishInto(byte[] hash, int hashAt) {
+        finish(scratch.array(), 0, scratch.size(), hash, hashAt);
+    }
+
+    void hashInto(Domain domain, byte[] bytes, int from, int length, byte[] hash, int hashAt) {
+        engine.update((byte) domain.ordinal());
+        finish(bytes, from, length, hash, hashAt);
     }
 
     /** Hashes two nodes of a tree into their parent, which may take the place of either. */

@@ -26,9 +26,12 @@ public final class SignatureCache {
     }
 
     public boolean verifies(VerifyingKey key, byte[] message, Signature signature) {
-        Digest entry = Sha256.hash(
-                Sha256.Domain.CHECKED_SIGNATURE,
-                out -> out.put(key).put(signature).raw(message));
+        Sha256 sha = Sha256.local();
+        sha.start(Sha256.Domain.CHECKED_SIGNATURE)
+                .raw(key.bytes)
+                .raw(signature.bytes)
+                .raw(message);
+        Digest entry = sha.finish();
         @Nullable Digest[] valid = table;
         int slot = Math.floorMod(entry.a(), valid.length);
         if (entry.equals(valid[slot])) {

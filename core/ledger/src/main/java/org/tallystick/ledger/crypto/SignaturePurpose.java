@@ -24,6 +24,9 @@ public enum SignaturePurpose {
     /** A node's or app's word that a TLS key is its own. */
     TLS_KEY("tls-key");
 
+    /** Room for the longest usual body, which is an envelope's. */
+    private static final int USUAL_BODY_BYTES = 48;
+
     private final String label;
 
     SignaturePurpose(String name) {
@@ -32,6 +35,8 @@ public enum SignaturePurpose {
 
     /** The bytes to sign. */
     public byte[] message(Digest exchange, Encodable body) {
-        return new ByteWriter().string(label).put(exchange).put(body).toArray();
+        var out = new ByteWriter(Short.BYTES + label.length() + Digest.BYTES + USUAL_BODY_BYTES).string(label);
+        exchange.write(out);
+        return out.put(body).toArray();
     }
 }

@@ -3,7 +3,6 @@ package org.tallystick.ledger.log;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -40,9 +39,11 @@ public record Authorship(MerklePath path, Signature signature, Signature issuerS
         }
         var tree = new MerkleTree(leaves);
         Signature signature = key.sign(message(exchange, tree.size(), tree.root()));
-        return IntStream.range(0, headers.size())
-                .mapToObj(i -> new Authorship(tree.path(i), signature, credential.issuerSignature()))
-                .toList();
+        var shares = new Authorship[headers.size()];
+        for (int i = 0; i < shares.length; i++) {
+            shares[i] = new Authorship(tree.path(i), signature, credential.issuerSignature());
+        }
+        return List.of(shares);
     }
 
     /** The last recovery that the request was signed for, or 0. No hash passes for a number, as none begins with so many zeros. */
@@ -80,12 +81,14 @@ public record Authorship(MerklePath path, Signature signature, Signature issuerS
     }
 
     public static void skipToIssuerSignature(ByteReader in) {
-        MerklePath.read(in);
+        MerklePath.skip(in);
         in.skip(Signature.BYTES);
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.put(path).put(signature).put(issuerSignature);
+        path.write(out);
+        signature.write(out);
+        issuerSignature.write(out);
     }
 }

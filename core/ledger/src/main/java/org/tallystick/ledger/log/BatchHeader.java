@@ -83,7 +83,9 @@ public record BatchHeader(
 
     /** The chain hash at this batch. */
     public Digest hash() {
-        return Sha256.hash(Sha256.Domain.BATCH_HEADER, this);
+        Sha256 sha = Sha256.local();
+        write(sha.start(Sha256.Domain.BATCH_HEADER));
+        return sha.finish();
     }
 
     public long nextOffset() {
@@ -117,6 +119,8 @@ public record BatchHeader(
                 .i64(firstOffset)
                 .u32(recordCount)
                 .u16(sliceCount);
-        out.i64(timeMillis).i64(governanceHeight).put(slicesRoot).put(parent);
+        out.i64(timeMillis).i64(governanceHeight);
+        slicesRoot.write(out);
+        parent.write(out);
     }
 }

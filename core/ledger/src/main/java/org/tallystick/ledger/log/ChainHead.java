@@ -32,11 +32,21 @@ public record ChainHead(
 
     public boolean isFollowedBy(BatchHeader next) {
         return next.parent().equals(hash)
-                && next.partition() == partition
-                && next.height() == height + 1
-                && next.firstOffset() == nextOffset
-                && next.timeMillis() >= timeMillis
-                && next.governanceHeight() >= governanceHeight;
+                && leadsTo(
+                        next.partition(),
+                        next.height(),
+                        next.firstOffset(),
+                        next.timeMillis(),
+                        next.governanceHeight());
+    }
+
+    /** All that {@link #isFollowedBy} asks besides the hash. */
+    boolean leadsTo(int itsPartition, long itsHeight, long firstOffset, long itsTimeMillis, long itsGovernanceHeight) {
+        return itsPartition == partition
+                && itsHeight == height + 1
+                && firstOffset == nextOffset
+                && itsTimeMillis >= timeMillis
+                && itsGovernanceHeight >= governanceHeight;
     }
 
     public static ChainHead read(ByteReader in) {

@@ -135,7 +135,11 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
      * signed by a wrong clock cannot be cancelled, and all of its publisher's later ones would wait behind it (P8).
      */
     public boolean isValidAt(long timeMillis, int level) {
-        return isNamed()
+        return isValidAt(expiresAtMillis, timeMillis, level);
+    }
+
+    static boolean isValidAt(long expiresAtMillis, long timeMillis, int level) {
+        return expiresAtMillis <= APP_WIDE
                 || (timeMillis < expiresAtMillis
                         && (level >= FormatLevel.SECOND
                                 || expiresAtMillis - timeMillis <= Limits.MAX_PUBLISHER_ID_LIFE_MILLIS));

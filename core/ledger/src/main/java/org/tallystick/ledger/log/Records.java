@@ -4,7 +4,6 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.BigEndian;
@@ -17,43 +16,57 @@ import org.tallystick.ledger.crypto.Sha256;
 
 /** The records of one slice, kept as they travel, with their hashes. To a broker a record is only bytes. */
 public final class Records implements Encodable {
-    /** About what a hash takes on the heap. */
-    private static final int KEPT_HASH_BYTES = 48;
+    /** What a tree takes for each leaf. */
+    private static final int KEPT_HASH_BYTES = 2 * Digest.BYTES;
 
-    private final byte[] body;
+    /** They lie in it from {@link #from} to its end. */
+    private final byte[] bytes;
+
+    private final int from;
     private final int count;
-    private final int sizeBytes;
+
     /** Null for one record, and where they would outweigh the records. Every allowance counts bytes as sent, so empty records must not swell. */
-    private final @Nullable List<Digest> hashes;
+    private final @Nullable MerkleTree tree;
 
     private final Digest root;
 
-    private Records(byte[] body) {
-        require(body.length > 0 && body.length <= Limits.MAX_SLICE_BODY_BYTES, "a slice is empty or too large");
-        this.body = body;
-        sizeBytes = 4 + body.length;
-        if (body.length >= 4 && BigEndian.getInt(body, 0) == body.length - 4) {
-            count = 1;
-            hashes = null;
-            root = Sha256.hash(Sha256.Domain.TREE_LEAF, body, 4, body.length - 4);
-        } else {
-            List<Digest> all = hashEach(body);
-            count = all.size();
-            hashes = count * KEPT_HASH_BYTES <= body.length ? all : null;
-            root = MerkleTree.rootOf(all);
-        }
+    private Records(byte[] bytes, int from, int count, @Nullable MerkleTree tree, Digest root) {
+        this.bytes = bytes;
+        this.from = from;
+        this.count = count;
+        this.tree = tree;
+        this.root = root;
     }
 
-    private static List<Digest> hashEach(byte[] body) {
-        var hashes = new ArrayList<Digest>(1);
-        var in = new ByteReader(body);
-        while (in.remaining() > 0) {
-            require(hashes.size() < Limits.MAX_SLICE_RECORDS, "a slice has too many records");
-            int length = in.u32();
-            in.skip(length);
-            hashes.add(Sha256.hash(Sha256.Domain.TREE_LEAF, body, in.position() - length, length));
+    /** Checks and hashes the records that fill the rest of the array, which must never change. */
+    static Records at(byte[] bytes, int from) {
+        int length = bytes.length - from;
+        require(length > 0 && length <= Limits.MAX_SLICE_BODY_BYTES, "a slice is empty or too large");
+        if (length >= 4 && BigEndian.getInt(bytes, from) == length - 4) {
+            return ofOne(bytes, from, Sha256.hash(Sha256.Domain.TREE_LEAF, bytes, from + 4, length - 4));
         }
-        return hashes;
+        MerkleTree tree = treeOf(bytes, from);
+        return new Records(
+                bytes, from, tree.size(), tree.size() * KEPT_HASH_BYTES <= length ? tree : null, tree.root());
+    }
+
+    static Records ofOne(byte[] bytes, int from, Digest hash) {
+        return new Records(bytes, from, 1, null, hash);
+    }
+
+    private static MerkleTree treeOf(byte[] bytes, int from) {
+        int count = 0;
+        for (var in = new ByteReader(bytes, from, bytes.length - from); in.remaining() > 0; count++) {
+            require(count < Limits.MAX_SLICE_RECORDS, "a slice has too many records");
+            in.skip(in.u32());
+        }
+        var tree = new MerkleTree.Builder(count);
+        for (int at = from; at < bytes.length; ) {
+            int length = BigEndian.getInt(bytes, at);
+            tree.add(bytes, at + 4, length);
+            at += 4 + length;
+        }
+        return tree.build();
     }
 
     public static Records of(List<byte[]> records) {
@@ -65,7 +78,7 @@ public final class Records implements Encodable {
         for (byte[] record : records) {
             out.bytes(record);
         }
-        return new Records(out.array());
+        return at(out.array(), 0);
     }
 
     public static Digest hashOf(byte[] record) {
@@ -77,7 +90,15 @@ public final class Records implements Encodable {
     }
 
     public List<Digest> hashes() {
-        return count == 1 ? List.of(root) : Collections.unmodifiableList(hashes != null ? hashes : hashEach(body));
+        return count == 1 ? List.of(root) : tree().leafHashes();
+    }
+
+    /** The tree of the records' hashes, for the paths to them. */
+    public MerkleTree tree() {
+        if (tree != null) {
+            return tree;
+        }
+        return count == 1 ? new MerkleTree(List.of(root)) : treeOf(bytes, from);
     }
 
     public Digest root() {
@@ -86,34 +107,31 @@ public final class Records implements Encodable {
 
     /** A copy of each record. */
     public List<byte[]> toList() {
-        return new ByteReader(body).repeat(count(), in -> in.bytes(Limits.MAX_RECORD_BYTES));
+        return new ByteReader(bytes, from, bytes.length - from)
+                .repeat(count(), in -> in.bytes(Limits.MAX_RECORD_BYTES));
     }
 
     /** Each record without a copy. Do not write to them: a {@link ByteReader} would have to copy a read-only buffer. */
     public List<ByteBuffer> views() {
         if (count() == 1) {
             // The usual case needs no length, which spares a reader on another core a cache miss.
-            return List.of(view(4, body.length - 4));
+            return List.of(ByteBuffer.wrap(bytes, from + 4, bytes.length - from - 4));
         }
         var views = new ArrayList<ByteBuffer>(count());
-        for (var in = new ByteReader(body); in.remaining() > 0; ) {
-            int length = in.u32();
-            views.add(view(in.position(), length));
-            in.skip(length);
+        for (int at = from; at < bytes.length; ) {
+            int length = BigEndian.getInt(bytes, at);
+            views.add(ByteBuffer.wrap(bytes, at + 4, length));
+            at += 4 + length;
         }
         return views;
     }
 
-    private ByteBuffer view(int from, int length) {
-        return ByteBuffer.wrap(body, from, length);
-    }
-
     public int sizeBytes() {
-        return sizeBytes;
+        return 4 + bytes.length - from;
     }
 
     public static Records read(ByteReader in) {
-        return new Records(in.bytes(Limits.MAX_SLICE_BODY_BYTES));
+        return at(in.bytes(Limits.MAX_SLICE_BODY_BYTES), 0);
     }
 
     /** Returns how many there were. */
@@ -127,6 +145,6 @@ public final class Records implements Encodable {
 
     @Override
     public void write(ByteWriter out) {
-        out.bytes(body);
+        out.u32(bytes.length - from).raw(bytes, from, bytes.length - from);
     }
 }

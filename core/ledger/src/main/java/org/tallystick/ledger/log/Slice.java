@@ -1,6 +1,7 @@
 package org.tallystick.ledger.log;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -13,35 +14,98 @@ import org.tallystick.ledger.crypto.Signature;
 /**
  * A signed run of one publisher's records. Its header always matches its records; nothing else is checked here.
  *
- * <p>It is passed on far more often than it is looked into, so it keeps the bytes that it came as.
+ * <p>It is passed on far more often than it is looked into, and by other cores than the one that read it. So it is one array with the
+ * bytes that it came as, and one object with all that is asked of it. The array is its own, so keeping a slice keeps nothing else.
+ * Methods that return an object mostly make it anew. See journal/flat-batches.md.
  */
 public final class Slice implements Encodable {
     /** The partition, both sessions and the first sequence number. */
     private static final int PLACE_BYTES = 28;
 
-    private final SliceHeader header;
-
-    /** Its byte form up to the records: the publisher, the place, and the authorship. */
-    private final byte[] lead;
-
-    private final Records records;
-    private final Digest digest;
+    private final int partition;
+    private final int count;
     private final int sizeBytes;
+    private final long session;
+    private final long previousSession;
+    private final long firstSequence;
+
+    // The publisher's expiry and the words of its row key.
+    private final long expiresAtMillis;
+    private final long rowName;
+    private final long rowSigner;
+    private final long rowEnding;
+    private final long rowIdHigh;
+    private final long rowIdLow;
+
+    private final long digestA;
+    private final long digestB;
+    private final long digestC;
+    private final long digestD;
+    private final long rootA;
+    private final long rootB;
+    private final long rootC;
+    private final long rootD;
+
+    private final PublisherId publisher;
+
+    /** Its byte form, at least up to the records: the publisher, the place, and the authorship. */
+    private final byte[] bytes;
+
+    private final int authorshipAt;
+    private final int recordsAt;
+
+    /** Null if it was read and holds one record, which {@link #bytes} and the root then stand for. */
+    private final @Nullable Records records;
 
     public Slice(SliceHeader header, Authorship authorship, Records records) {
-        this(header, leadOf(header, authorship), records);
+        this(header.publisher(), leadOf(header, authorship), records);
         MalformedException.require(
                 header.count() == records.count() && header.recordsRoot().equals(records.root()),
                 "a slice's header does not match its records");
     }
 
-    private Slice(SliceHeader header, byte[] lead, Records records) {
-        this.header = header;
-        this.lead = lead;
-        this.records = records;
-        sizeBytes = lead.length + records.sizeBytes();
-        int split = authorshipAt();
-        digest = digestOf(header, out -> out.raw(lead, split, lead.length - split));
+    private Slice(PublisherId publisher, byte[] lead, Records records) {
+        this(publisher, lead, lead.length, records);
+    }
+
+    private Slice(PublisherId publisher, byte[] bytes, int recordsAt, Records records) {
+        this.publisher = publisher;
+        this.bytes = bytes;
+        this.recordsAt = recordsAt;
+        int placeAt = publisher.sizeBytes();
+        authorshipAt = placeAt + PLACE_BYTES;
+        partition = BigEndian.getInt(bytes, placeAt);
+        session = BigEndian.getLong(bytes, placeAt + 4);
+        previousSession = BigEndian.getLong(bytes, placeAt + 12);
+        firstSequence = BigEndian.getLong(bytes, placeAt + 20);
+        count = records.count();
+        sizeBytes = recordsAt + records.sizeBytes();
+        this.records = count == 1 && bytes.length == sizeBytes ? null : records;
+
+        expiresAtMillis = publisher.expiresAtMillis();
+        RowKey row = publisher.rowKey();
+        rowName = row.name();
+        rowSigner = row.signer();
+        rowEnding = row.ending();
+        rowIdHigh = row.idHigh();
+        rowIdLow = row.idLow();
+
+        Digest root = records.root();
+        rootA = root.a();
+        rootB = root.b();
+        rootC = root.c();
+        rootD = root.d();
+
+        // The same bytes as in digestOf, since a header is the publisher, the place, the count and the root.
+        Sha256 sha = Sha256.local();
+        ByteWriter hashed = sha.start(Sha256.Domain.SLICE);
+        root.write(hashed.raw(bytes, 0, authorshipAt).u16(count));
+        hashed.raw(bytes, authorshipAt, recordsAt - authorshipAt);
+        Digest digest = sha.finish();
+        digestA = digest.a();
+        digestB = digest.b();
+        digestC = digest.c();
+        digestD = digest.d();
     }
 
     private static byte[] leadOf(SliceHeader header, Authorship authorship) {
@@ -58,51 +122,112 @@ public final class Slice implements Encodable {
                 .array();
     }
 
-    /** @param authorship an {@link Authorship}, or its bytes */
-    public static Digest digestOf(SliceHeader header, Encodable authorship) {
-        return Sha256.hash(Sha256.Domain.SLICE, out -> out.put(header).put(authorship));
+    public static Digest digestOf(SliceHeader header, Authorship authorship) {
+        Sha256 sha = Sha256.local();
+        ByteWriter hashed = sha.start(Sha256.Domain.SLICE);
+        header.write(hashed);
+        authorship.write(hashed);
+        return sha.finish();
     }
 
     public SliceHeader header() {
-        return header;
+        return new SliceHeader(publisher, partition, session, previousSession, firstSequence, count, recordsRoot());
     }
 
-    /** Decoded at each call. */
+    public PublisherId publisher() {
+        return publisher;
+    }
+
+    public int partition() {
+        return partition;
+    }
+
+    public long session() {
+        return session;
+    }
+
+    public long previousSession() {
+        return previousSession;
+    }
+
+    public long firstSequence() {
+        return firstSequence;
+    }
+
+    public long nextSequence() {
+        return firstSequence + count;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /** The seat of its publisher's app. */
+    public int member() {
+        return RowKey.memberIn(rowName);
+    }
+
+    public RowKey rowKey() {
+        return new RowKey(rowName, rowSigner, rowEnding, rowIdHigh, rowIdLow);
+    }
+
+    /** The {@link RowKey#idHigh} of its publisher. An app can search for IDs that agree in it. */
+    public long rowHash() {
+        return rowIdHigh;
+    }
+
+    /** See {@link PublisherId#expiresAtMillis}. */
+    public long expiresAtMillis() {
+        return expiresAtMillis;
+    }
+
+    /** See {@link PublisherId#isValidAt}. */
+    public boolean isValidAt(long timeMillis, int level) {
+        return PublisherId.isValidAt(expiresAtMillis, timeMillis, level);
+    }
+
     public Authorship authorship() {
-        return Authorship.read(new ByteReader(lead, authorshipAt(), lead.length - authorshipAt()));
+        return Authorship.read(new ByteReader(bytes, authorshipAt, recordsAt - authorshipAt));
     }
 
     /** That of its {@link #authorship}, without decoding the rest. */
     public Signature issuerSignature() {
-        return Signature.read(new ByteReader(lead, lead.length - Signature.BYTES, Signature.BYTES));
+        return Signature.read(new ByteReader(bytes, recordsAt - Signature.BYTES, Signature.BYTES));
     }
 
     /** Whether these are the bytes of its publisher's app, and then of its {@link #issuerSignature}. */
     public boolean hasCredential(byte[] credential) {
         int appBytes = credential.length - Signature.BYTES;
         // An app's bytes state their own length, so equal prefixes are equal apps.
-        return appBytes < lead.length
-                && Arrays.equals(lead, 0, appBytes, credential, 0, appBytes)
+        return appBytes < recordsAt
+                && Arrays.equals(bytes, 0, appBytes, credential, 0, appBytes)
                 && Arrays.equals(
-                        lead, lead.length - Signature.BYTES, lead.length, credential, appBytes, credential.length);
+                        bytes, recordsAt - Signature.BYTES, recordsAt, credential, appBytes, credential.length);
     }
 
     /** Equal for slices under one credential. Anybody can make others collide, so it is only good for a cache. */
     public int credentialHashCode() {
-        return Long.hashCode(header.publisher().signer()) ^ BigEndian.getInt(lead, lead.length - Signature.BYTES);
-    }
-
-    private int authorshipAt() {
-        return header.publisher().sizeBytes() + PLACE_BYTES;
+        return BigEndian.getInt(bytes, recordsAt - Signature.BYTES);
     }
 
     public Records records() {
-        return records;
+        return records != null ? records : Records.ofOne(bytes, recordsAt + Integer.BYTES, recordsRoot());
+    }
+
+    private Digest recordsRoot() {
+        return new Digest(rootA, rootB, rootC, rootD);
     }
 
     /** Covers the header, the records and both signatures. Tags and batches both commit to it. */
     public Digest digest() {
-        return digest;
+        return new Digest(digestA, digestB, digestC, digestD);
+    }
+
+    public boolean isSameAs(Slice other) {
+        return digestA == other.digestA
+                && digestB == other.digestB
+                && digestC == other.digestC
+                && digestD == other.digestD;
     }
 
     /** The exact length of its byte form. */
@@ -112,25 +237,21 @@ public final class Slice implements Encodable {
 
     /** The end of its byte form, for a store that has a shorter way to write the start and may know the credential. */
     public void writeAuthorshipAndRecords(ByteWriter out, boolean withIssuerSignature) {
-        int end = withIssuerSignature ? lead.length : lead.length - Signature.BYTES;
-        out.raw(lead, authorshipAt(), end - authorshipAt()).put(records);
+        int end = withIssuerSignature ? recordsAt : recordsAt - Signature.BYTES;
+        out.raw(bytes, authorshipAt, end - authorshipAt);
+        writeFrom(recordsAt, out);
     }
 
     public static Slice read(ByteReader in) {
         int start = in.position();
         var publisher = PublisherId.read(in);
-        int partition = in.u32();
-        long session = in.u64();
-        long previousSession = in.u64();
-        long firstSequence = in.u64();
+        in.u32();
+        MalformedException.requireU64(in.i64() | in.i64() | in.i64());
         Authorship.skip(in);
-        byte[] lead = in.copyFrom(start);
-        var records = Records.read(in);
-        return new Slice(
-                new SliceHeader(
-                        publisher, partition, session, previousSession, firstSequence, records.count(), records.root()),
-                lead,
-                records);
+        int recordsAt = in.position() - start;
+        in.skipBytes(Limits.MAX_SLICE_BODY_BYTES);
+        byte[] bytes = in.copyFrom(start);
+        return new Slice(publisher, bytes, recordsAt, Records.at(bytes, recordsAt + Integer.BYTES));
     }
 
     /** Moves past a slice without hashing it, and says whether it holds the publisher's sequence number. */
@@ -145,7 +266,13 @@ public final class Slice implements Encodable {
 
     @Override
     public void write(ByteWriter out) {
-        out.raw(lead);
-        records.write(out);
+        writeFrom(0, out);
+    }
+
+    private void writeFrom(int from, ByteWriter out) {
+        out.raw(bytes, from, bytes.length - from);
+        if (bytes.length < sizeBytes) {
+            records().write(out);
+        }
     }
 }

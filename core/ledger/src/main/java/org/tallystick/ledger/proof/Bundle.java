@@ -1,10 +1,9 @@
 package org.tallystick.ledger.proof;
 
-import java.util.ArrayList;
 import java.util.List;
+import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 
@@ -19,13 +18,13 @@ public final class Bundle {
     public Bundle(List<Leaf> leaves) {
         MalformedException.require(!leaves.isEmpty(), "a bundle has no leaves");
         var out = new ByteWriter(leaves.size() * Leaf.BYTES);
-        var hashes = new ArrayList<Digest>(leaves.size());
-        for (Leaf leaf : leaves) {
-            leaf.write(out);
-            hashes.add(leaf.hashAt(hashes.size()));
+        var hashes = new MerkleTree.Builder(leaves.size());
+        for (int i = 0; i < leaves.size(); i++) {
+            leaves.get(i).write(out);
+            hashes.addHash(leaves.get(i).hashAt(i));
         }
         this.leaves = out.array();
-        tree = new MerkleTree(hashes);
+        tree = hashes.build();
         id = new BundleId(tree.root(), leaves.size());
     }
 
@@ -39,6 +38,18 @@ public final class Bundle {
 
     public Leaf leaf(int index) {
         return Leaf.at(leaves, index * Leaf.BYTES);
+    }
+
+    public int partitionAt(int index) {
+        return BigEndian.getInt(leaves, index * Leaf.BYTES);
+    }
+
+    public long viewAt(int index) {
+        return BigEndian.getLong(leaves, index * Leaf.BYTES + Leaf.VIEW_AT);
+    }
+
+    public long heightAt(int index) {
+        return BigEndian.getLong(leaves, index * Leaf.BYTES + Leaf.HEIGHT_AT);
     }
 
     public MerklePath pathOf(int index) {

@@ -38,6 +38,7 @@ public record BundleId(Digest root, int leafCount) implements Encodable, Compara
 
     @Override
     public void write(ByteWriter out) {
-        out.put(root).u16(leafCount);
+        root.write(out);
+        out.u16(leafCount);
     }
 }

@@ -8,12 +8,15 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.log.Batch;
 
 /** One batch as proposed in one view. Votes are cast on leaves. */
 public record Leaf(int partition, long view, long height, Digest batchHash) implements Encodable {
     public static final int BYTES = 20 + Digest.BYTES;
+
+    static final int VIEW_AT = 4;
+    static final int HEIGHT_AT = 12;
 
     public Leaf {
         requireU32(partition);
@@ -26,7 +29,9 @@ public record Leaf(int partition, long view, long height, Digest batchHash) impl
 
     /** Its hash as leaf {@code index} of a bundle. */
     public Digest hashAt(int index) {
-        return MerkleTree.leafHash(out -> out.u16(index).put(this));
+        Sha256 sha = Sha256.local();
+        write(sha.start(Sha256.Domain.TREE_LEAF).u16(index));
+        return sha.finish();
     }
 
     /** Locks rank by view, then by height. */
@@ -42,8 +47,8 @@ public record Leaf(int partition, long view, long height, Digest batchHash) impl
     static Leaf at(byte[] bytes, int from) {
         return new Leaf(
                 BigEndian.getInt(bytes, from),
-                BigEndian.getLong(bytes, from + 4),
-                BigEndian.getLong(bytes, from + 12),
+                BigEndian.getLong(bytes, from + VIEW_AT),
+                BigEndian.getLong(bytes, from + HEIGHT_AT),
                 Digest.at(bytes, from + 20));
     }
 
@@ -53,6 +58,6 @@ public record Leaf(int partition, long view, long height, Digest batchHash) impl
 
     @Override
     public void write(ByteWriter out) {
-        out.u32(partition).i64(view).i64(height).put(batchHash);
+        batchHash.write(out.u32(partition).i64(view).i64(height));
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.proof;
 
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
 /** The three votes on a leaf. A replica casts each only once what it claims is on its disk. */
@@ -13,6 +14,11 @@ public enum Phase {
 
     /** A vote as a statement in an envelope. The phase is the statement's type byte. */
     public Encodable statement(BundleId bundle, LeafSet leaves) {
-        return out -> out.u8(ordinal()).put(bundle).put(leaves);
+        return out -> writeStatement(bundle, leaves, out);
+    }
+
+    public void writeStatement(BundleId bundle, LeafSet leaves, ByteWriter out) {
+        bundle.write(out.u8(ordinal()));
+        leaves.write(out);
     }
 }

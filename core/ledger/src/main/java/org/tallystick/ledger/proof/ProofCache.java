@@ -17,22 +17,35 @@ public final class ProofCache {
     private static final int FEW_BUNDLES = 16;
     private static final int SIGNATURES_PER_BUNDLE = 64;
 
+    /** All on which it depends whether a vote is valid. */
+    record Subject(Roster roster, int group, Group nodes, Phase phase, BundleId bundle) {
+        @SuppressWarnings("ReferenceEquality")
+        boolean is(Roster otherRoster, int otherGroup, Group otherNodes, Phase otherPhase, BundleId otherBundle) {
+            return bundle.equals(otherBundle)
+                    && phase == otherPhase
+                    && group == otherGroup
+                    && (nodes == otherNodes || nodes.equals(otherNodes))
+                    && (roster == otherRoster || isSameEpoch(roster, otherRoster));
+        }
+    }
+
     /** By signer, a vote that is known to be valid. */
     static final class Checked {
-        private final Roster roster;
-        private final int group;
-        private final Group nodes;
-        private final Phase phase;
-        private final BundleId bundle;
+        final Subject subject;
         private final AtomicReferenceArray<byte @Nullable []> votes;
 
-        private Checked(Roster roster, int group, Group nodes, Phase phase, BundleId bundle) {
-            this.roster = roster;
-            this.group = group;
-            this.nodes = nodes;
-            this.phase = phase;
-            this.bundle = bundle;
-            this.votes = new AtomicReferenceArray<>(roster.members().size());
+        private Checked(Subject subject) {
+            this.subject = subject;
+            this.votes = new AtomicReferenceArray<>(subject.roster.members().size());
+        }
+
+        boolean holdsAll(Votes offered) {
+            for (int vote = 0; vote < offered.size(); vote++) {
+                if (!holds(offered, vote)) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         boolean holds(Votes offered, int vote) {
@@ -68,17 +81,11 @@ public final class ProofCache {
         return signatures;
     }
 
-    @SuppressWarnings("ReferenceEquality")
     Checked votesOn(Roster roster, int group, Group nodes, Phase phase, BundleId bundle) {
         int slot = ((int) bundle.root().a() + phase.ordinal()) & (bundles.length - 1);
         Checked known = bundles[slot];
-        if (known == null
-                || !known.bundle.equals(bundle)
-                || known.phase != phase
-                || known.group != group
-                || (known.nodes != nodes && !known.nodes.equals(nodes))
-                || (known.roster != roster && !isSameEpoch(known.roster, roster))) {
-            known = new Checked(roster, group, nodes, phase, bundle);
+        if (known == null || !known.subject.is(roster, group, nodes, phase, bundle)) {
+            known = new Checked(new Subject(roster, group, nodes, phase, bundle));
             bundles[slot] = known;
         }
         return known;

@@ -69,13 +69,17 @@ final class SignatureChecks {
     Age verifyQuorum(int group, QuorumProof proof, int likelyEpoch) throws InvalidProofException {
         BundleId bundle = checkVoters(group, proof);
         Votes votes = proof.votes();
-        ProofCache.Checked checked = cache.votesOn(roster, group, firstGroup(group), proof.phase(), bundle);
-        for (int i = 0; i < votes.size(); i++) {
-            if (!checked.holds(votes, i)) {
-                return verifyVotes(group, proof, bundle, checked, likelyEpoch);
-            }
+        Group nodes = firstGroup(group);
+        ProofCache.Subject known = votes.validFor;
+        if (known != null && known.is(roster, group, nodes, proof.phase(), bundle)) {
+            return fresh;
         }
-        return fresh;
+        ProofCache.Checked checked = cache.votesOn(roster, group, nodes, proof.phase(), bundle);
+        Age age = checked.holdsAll(votes) ? fresh : verifyVotes(group, proof, bundle, checked, likelyEpoch);
+        if (age.retired == 0) {
+            votes.validFor = checked.subject;
+        }
+        return age;
     }
 
     /** Threads that meet the same new votes start at different ones, and so share the work. */

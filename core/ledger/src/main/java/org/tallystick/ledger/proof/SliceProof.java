@@ -20,9 +20,9 @@ public record SliceProof(
     public static SliceProof of(Batch batch, CertifiedHeader proof, int sliceIndex) {
         int recordsBefore = 0;
         for (int i = 0; i < sliceIndex; i++) {
-            recordsBefore += batch.slices().get(i).header().count();
+            recordsBefore += batch.slice(i).count();
         }
-        Slice slice = batch.slices().get(sliceIndex);
+        Slice slice = batch.slice(sliceIndex);
         return new SliceProof(slice.header(), slice.authorship(), recordsBefore, batch.pathOf(sliceIndex), proof);
     }
 

@@ -120,7 +120,7 @@ public final class Verifier {
      * reordered or missing (P2, P3).
      */
     public void verifyAfter(ChainHead from, CertifiedRange range) throws InvalidProofException {
-        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
+        check(range.first().follows(from), "the batches do not continue the chain");
         verify(range);
     }
 
@@ -132,23 +132,24 @@ public final class Verifier {
 
     public static void verifyLinks(List<Batch> batches) throws InvalidProofException {
         for (int i = 1; i < batches.size(); i++) {
-            check(batches.get(i - 1).head().isFollowedBy(batches.get(i).header()), "the hash chain is broken");
-            checkEpochs(batches.get(i - 1).header(), batches.get(i).header());
+            check(batches.get(i).follows(batches.get(i - 1)), "the hash chain is broken");
+            checkEpochs(batches.get(i - 1).epoch(), batches.get(i).epoch());
         }
     }
 
     /** Keys are judged by the last header's epoch. So no earlier header may claim a later one, or retired keys could vouch for it. */
-    private static void checkEpochs(BatchHeader before, BatchHeader next) throws InvalidProofException {
-        check(before.epoch() <= next.epoch(), "the epoch falls along the hash chain");
+    private static void checkEpochs(int before, int next) throws InvalidProofException {
+        check(before <= next, "the epoch falls along the hash chain");
     }
 
     public void verify(CertifiedHeader proof) throws InvalidProofException {
         BatchHeader last = proof.header();
-        for (BatchHeader next : proof.chain().subList(1, proof.chain().size())) {
+        for (int i = 1; i < proof.chain().size(); i++) {
+            BatchHeader next = proof.chain().get(i);
             check(ChainHead.at(last).isFollowedBy(next), "the hash chain is broken");
             // Callers judge the first header's group, and the certificate is checked under the keys of the last one's.
             check(next.group() == last.group(), "the hash chain passes from one group to another");
-            checkEpochs(last, next);
+            checkEpochs(last.epoch(), next.epoch());
             last = next;
         }
         verifyCertificate(last, last.hash(), proof.certificate());

@@ -6,6 +6,7 @@ import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -24,6 +25,12 @@ public final class Votes extends AbstractList<SignedVote> implements Encodable, 
 
     /** Where each vote starts, and then where the last one ends. */
     private final int[] starts;
+
+    /**
+     * What all of these were found to be right signatures for, by keys in use. So proofs that share this object share one check. A lost
+     * update only costs a second one.
+     */
+    ProofCache.@Nullable Subject validFor;
 
     private Votes(byte[] bytes, int[] starts) {
         this.bytes = bytes;
@@ -65,7 +72,7 @@ public final class Votes extends AbstractList<SignedVote> implements Encodable, 
 
     @Override
     public SignedVote get(int vote) {
-        return ByteReader.decode(bytesOf(vote), SignedVote::read);
+        return SignedVote.read(new ByteReader(bytes, starts[vote], starts[vote + 1] - starts[vote]));
     }
 
     int signer(int vote) {
