@@ -1,6 +1,7 @@
 package org.tallystick.ledger.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class TagKeyTest {
@@ -18,8 +19,10 @@ class TagKeyTest {
     @Test
     void itPassesForNoOtherKeyOrMessageAndWithNoChangedBit() {
         key.tag(counting, tags, 3);
-        assertThat(new TagKey(new Digest(counting.a(), 0, 0, 0)).verifies(counting, tags, 3)).isFalse();
-        assertThat(key.verifies(new Digest(counting.a(), counting.b(), counting.c(), 0), tags, 3)).isFalse();
+        assertThat(new TagKey(new Digest(counting.a(), 0, 0, 0)).verifies(counting, tags, 3))
+                .isFalse();
+        assertThat(key.verifies(new Digest(counting.a(), counting.b(), counting.c(), 0), tags, 3))
+                .isFalse();
         for (int bit = 0; bit < Byte.SIZE * TagKey.TAG_BYTES; bit++) {
             byte[] changed = tags.clone();
             changed[3 + bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);

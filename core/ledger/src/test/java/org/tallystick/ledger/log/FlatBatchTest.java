@@ -1,30 +1,36 @@
 package org.tallystick.ledger.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tallystick.ledger.roster.AppId;
-import java.util.Arrays;
+
 import java.nio.ByteBuffer;
-import org.tallystick.ledger.codec.ByteReader;
+import java.util.Arrays;
 import java.util.Collections;
-import org.tallystick.ledger.roster.Credential;
-import org.tallystick.ledger.crypto.Digest;
 import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.PrivateKeys;
-import java.util.Random;
 import org.tallystick.ledger.crypto.Signature;
-import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 
 /** What a batch and its slices keep flat must say the same as the headers from which it was copied. */
 class FlatBatchTest {
     private final Random random = new Random(3);
     private final AppId app = new AppId(5, "desk", PrivateKeys.generate(random).publicKeys());
-    private final Authorship authorship = new Authorship(new MerklePath(1, 2, List.of(digest())), signature(), signature());
+    private final Authorship authorship =
+            new Authorship(new MerklePath(1, 2, List.of(digest())), signature(), signature());
     private final ChainHead parent = new ChainHead(9, 20, 300, 4000, 50, digest());
 
     @Test
     void aSliceIsTheSameWhetherItWasMadeOrRead() {
-        for (List<byte[]> records : List.of(List.of(bytes(0)), List.of(bytes(900)), List.of(bytes(1), bytes(0), bytes(2)), List.of(bytes(500), bytes(700)))) {
+        for (List<byte[]> records : List.of(
+                List.of(bytes(0)),
+                List.of(bytes(900)),
+                List.of(bytes(1), bytes(0), bytes(2)),
+                List.of(bytes(500), bytes(700)))) {
             SliceHeader header = headerOf(records);
             var made = new Slice(header, authorship, Records.of(records));
             for (Slice slice : List.of(made, ByteReader.decode(made.encode(), Slice::read))) {
@@ -32,15 +38,19 @@ class FlatBatchTest {
                 assertThat(slice.digest()).isEqualTo(Slice.digestOf(header, authorship));
                 assertThat(slice.authorship()).isEqualTo(authorship);
                 assertThat(slice.issuerSignature()).isEqualTo(authorship.issuerSignature());
-                assertThat(slice.hasCredential(authorship.credential(header).encode())).isTrue();
-                assertThat(slice.hasCredential(new Credential(app, signature()).encode())).isFalse();
+                assertThat(slice.hasCredential(authorship.credential(header).encode()))
+                        .isTrue();
+                assertThat(slice.hasCredential(new Credential(app, signature()).encode()))
+                        .isFalse();
                 assertThat(slice.rowKey()).isEqualTo(header.publisher().rowKey());
                 assertThat(slice.member()).isEqualTo(5);
                 assertThat(slice.isValidAt(7999, FormatLevel.SECOND)).isTrue();
                 assertThat(slice.isValidAt(8000, FormatLevel.SECOND)).isFalse();
                 assertThat(slice.records().toList()).containsExactlyElementsOf(records);
-                assertThat(slice.records().views()).isEqualTo(records.stream().map(ByteBuffer::wrap).toList());
-                assertThat(slice.records().hashes()).isEqualTo(records.stream().map(Records::hashOf).toList());
+                assertThat(slice.records().views())
+                        .isEqualTo(records.stream().map(ByteBuffer::wrap).toList());
+                assertThat(slice.records().hashes())
+                        .isEqualTo(records.stream().map(Records::hashOf).toList());
                 assertThat(slice.encode()).isEqualTo(made.encode()).hasSize(slice.sizeBytes());
             }
         }
@@ -60,16 +70,27 @@ class FlatBatchTest {
             assertThat(read.encode()).isEqualTo(made.encode()).hasSize(read.sizeBytes());
             assertThat(read.header()).isEqualTo(header);
             assertThat(read.head()).isEqualTo(ChainHead.at(header));
-            assertThat(new Digest(read.hashWord(0), read.hashWord(1), read.hashWord(2), read.hashWord(3))).isEqualTo(header.hash());
-            assertThat(new Digest(read.parentWord(0), read.parentWord(1), read.parentWord(2), read.parentWord(3))).isEqualTo(parent.hash());
+            assertThat(new Digest(read.hashWord(0), read.hashWord(1), read.hashWord(2), read.hashWord(3)))
+                    .isEqualTo(header.hash());
+            assertThat(new Digest(read.parentWord(0), read.parentWord(1), read.parentWord(2), read.parentWord(3)))
+                    .isEqualTo(parent.hash());
             assertThat(read.follows(parent)).isTrue();
-            assertThat(read.follows(new ChainHead(9, 20, 300, 4000, 50, digest()))).isFalse();
-            assertThat(read.follows(new ChainHead(9, 20, 301, 4000, 50, parent.hash()))).isFalse();
+            assertThat(read.follows(new ChainHead(9, 20, 300, 4000, 50, digest())))
+                    .isFalse();
+            assertThat(read.follows(new ChainHead(9, 20, 301, 4000, 50, parent.hash())))
+                    .isFalse();
         }
     }
 
     private SliceHeader headerOf(List<byte[]> records) {
-        return new SliceHeader(new PublisherId(app, 77, 8000), 9, 3, 2, 1000, records.size(), Records.of(records).root());
+        return new SliceHeader(
+                new PublisherId(app, 77, 8000),
+                9,
+                3,
+                2,
+                1000,
+                records.size(),
+                Records.of(records).root());
     }
 
     private byte[] bytes(int length) {
