@@ -245,8 +245,11 @@ public final class Slice implements Encodable {
     public static Slice read(ByteReader in) {
         int start = in.position();
         var publisher = PublisherId.read(in);
+        // The place is only checked here. The constructor takes it from the bytes.
         in.u32();
-        MalformedException.requireU64(in.i64() | in.i64() | in.i64());
+        in.u64();
+        in.u64();
+        in.u64();
         Authorship.skip(in);
         int recordsAt = in.position() - start;
         in.skipBytes(Limits.MAX_SLICE_BODY_BYTES);
