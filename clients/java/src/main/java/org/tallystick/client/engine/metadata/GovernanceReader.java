@@ -325,6 +325,10 @@ public final class GovernanceReader implements RouteUser {
         });
     }
 
+    boolean isUnconfirmed() {
+        return log.isUnconfirmed();
+    }
+
     private void suspect(Reason reason, long height) {
         if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
             route.delay.backOffTo(2 * route.delay.patienceMicros());
@@ -496,6 +500,11 @@ public final class GovernanceReader implements RouteUser {
             }
             deliveredHeight = range.last().height();
         }
+    }
+
+    /** The last recovery that the members have proved, which the log may have yet to state. */
+    long knownRecovery() {
+        return log.knownRecovery();
     }
 
     long height() {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.metadata.KeyWatch;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Routes;
@@ -37,8 +39,11 @@ import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.RecordOrigin;
+import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.wire.QueryError;
@@ -51,7 +56,8 @@ public final class SubscriberEngine {
             Assignment assignment,
             @Nullable MessageIterator messages,
             @Nullable Gap gap,
-            @Nullable ClientException error) {}
+            @Nullable ClientException error,
+            long cameAtMicros) {}
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -75,6 +81,11 @@ public final class SubscriberEngine {
     private final Consumer<SubscriberEngine> onClosed;
     private boolean isPaused;
     private boolean isClosed;
+
+    /** The next message of the backlog's first item, while its key is being fetched and until it is handed over. */
+    private @Nullable Message held;
+
+    private boolean awaitsKey;
 
     public SubscriberEngine(
             Scheduler scheduler,
@@ -374,7 +385,10 @@ public final class SubscriberEngine {
         }
         if (assignment.cursor.needsLandmark()) {
             assignment.isPaused = false;
-        } else if (assignment.divergence != null && !assignment.isStopped && !assignment.hasDropped) {
+        } else if (assignment.divergence != null
+                && !assignment.isStopped
+                && !assignment.hasDropped
+                && !assignment.isSetAside) {
             assignment.isPaused = false;
             assignment.fetcher.recoveryCheck.resumeWait(assignment, assignment.divergence);
         } else {
@@ -384,8 +398,11 @@ public final class SubscriberEngine {
 
     /** True if a partition that is not paused has stopped with an error, or waits to learn whether it has diverged. */
     public boolean isHeldUp() {
-        return assignments.values().stream()
-                .anyMatch(one -> one.isActive() && (one.isStopped || one.divergence != null));
+        return awaitsKey
+                || assignments.values().stream()
+                        .anyMatch(one -> one.isActive()
+                                ? one.isStopped || one.divergence != null
+                                : one.isSetAside && !paused.contains(one.cursor.name));
     }
 
     /** Stays connected, hands over nothing, and lets the member's credit run out. */
@@ -402,16 +419,16 @@ public final class SubscriberEngine {
     }
 
     boolean isPaused() {
-        return isPaused;
+        return isPaused || awaitsKey;
     }
 
     void enqueue(Assignment assignment, MessageIterator messages) {
-        backlog.add(new Item(assignment, messages, null, null));
+        backlog.add(new Item(assignment, messages, null, null, scheduler.now()));
         drain.request();
     }
 
     void enqueue(Assignment assignment, Gap gap) {
-        backlog.add(new Item(assignment, null, gap, null));
+        backlog.add(new Item(assignment, null, gap, null, scheduler.now()));
         drain.request();
     }
 
@@ -439,7 +456,7 @@ public final class SubscriberEngine {
     void stop(Assignment assignment, ClientException error) {
         assignment.isStopped = true;
         assignment.fetcher.remove(assignment);
-        backlog.add(new Item(assignment, null, null, error));
+        backlog.add(new Item(assignment, null, null, error, scheduler.now()));
         drain.request();
     }
 
@@ -448,7 +465,7 @@ public final class SubscriberEngine {
             handOver();
         } finally {
             // Whatever the handler has thrown, the rest must not wait for another delivery.
-            if (!isPaused && !backlog.isEmpty()) {
+            if (!isPaused() && !backlog.isEmpty()) {
                 drain.request();
             }
         }
@@ -456,8 +473,15 @@ public final class SubscriberEngine {
 
     private void handOver() {
         ClientException lastError = null;
-        for (Item item; !isPaused && (item = backlog.peek()) != null; ) {
-            Message message = item.messages != null && item.assignment.isActive() ? item.messages.next() : null;
+        for (Item item; !isPaused() && (item = backlog.peek()) != null; ) {
+            Message message = item.messages != null && item.assignment.isActive()
+                    ? (held != null ? held : item.messages.next())
+                    : null;
+            held = null;
+            if (message != null && item.assignment.topic.isEncrypted()) {
+                handOverSealed(item, message);
+                continue;
+            }
             if (message != null) {
                 item.assignment.resumeAt = message.positionAfter();
                 handler.onMessage(message);
@@ -475,6 +499,76 @@ public final class SubscriberEngine {
                 lastError = item.error;
                 handler.onError(item.error);
             }
+        }
+    }
+
+    /** Nothing of an encrypted topic reaches the handler as a message unless it has been opened. */
+    private void handOverSealed(Item item, Message message) {
+        Assignment assignment = item.assignment;
+        KeyWatch watch = topics.keysOf(assignment.topic);
+        byte[] plain;
+        try {
+            SealedRecord record = message.sealedRecord();
+            if (!watch.isSettled(record, item.cameAtMicros) && message.offset() != assignment.settledOffset) {
+                held = message;
+                awaitKey(assignment, watch, record, message.offset());
+                return;
+            }
+            var origin = new RecordOrigin(assignment.cursor.partition, message.publisher(), message.sequence());
+            plain = record.open(watch.keys().messageKey(record, origin), origin);
+        } catch (MalformedException e) {
+            assignment.resumeAt = message.positionAfter();
+            handler.onUnreadable(
+                    new ClientException(message.openedAs(new byte[0]), Objects.requireNonNull(e.getMessage())));
+            return;
+        }
+        assignment.resumeAt = message.positionAfter();
+        handler.onMessage(message.openedAs(plain));
+    }
+
+    /**
+     * All partitions wait for a moment. P5: a made-up key's ID takes a quorum to rule out, so after that moment the one partition is
+     * set aside like a paused one, and read again when the answer is there.
+     */
+    private void awaitKey(Assignment assignment, KeyWatch watch, SealedRecord record, long offset) {
+        awaitsKey = true;
+        Scheduler.Alarm setAside = scheduler.alarm(() -> {
+            assignment.isSetAside = true;
+            assignment.isPaused = true;
+            assignment.fetcher.remove(assignment);
+            goOnAfterKey();
+        });
+        setAside.setIn(PATIENCE_MICROS);
+        watch.awaitKey(record, assignment.fetcher.route.group, Scheduler.NEVER, () -> !assignment.isRetired, error -> {
+            if (assignment.isSetAside) {
+                readAgain(assignment, error == null ? offset : Assignment.NO_OFFSET);
+                return;
+            }
+            setAside.cancel();
+            if (error != null && assignment.isActive()) {
+                held = null;
+                assignment.hasDropped = true;
+                backlog.removeIf(item -> item.assignment.equals(assignment));
+                stop(assignment, error);
+            }
+            goOnAfterKey();
+        });
+    }
+
+    private void goOnAfterKey() {
+        awaitsKey = false;
+        drain.request();
+        if (!isPaused) {
+            fetchersByGroup.values().forEach(Fetcher::onResumed);
+        }
+    }
+
+    private void readAgain(Assignment assignment, long settledOffset) {
+        TopicPartition name = assignment.cursor.name;
+        assignment.isSetAside = false;
+        if (!assignment.isRetired && !paused.contains(name)) {
+            reopen(assignment);
+            Objects.requireNonNull(assignments.get(name)).settledOffset = settledOffset;
         }
     }
 
