@@ -23,7 +23,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |
 | [proving-a-recovery](proving-a-recovery.md) | Nodes and clients follow a recovery only on the signatures of a quorum of authorities, more than f of them with keys in use. | Holds |
 | [checkpoints-and-trimming](checkpoints-and-trimming.md) | A checkpoint is a batch of its own, and a function of the chain. | Amended by [deciding-together](deciding-together.md), [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
-| [tags-in-place-of-signatures](tags-in-place-of-signatures.md) | Nodes check a MAC, and a publisher's signature only for cause. | Holds |
+| [tags-in-place-of-signatures](tags-in-place-of-signatures.md) | Nodes check a MAC, and a publisher's signature only for cause. | Amended by [cheaper-tags](cheaper-tags.md) |
+| [cheaper-tags](cheaper-tags.md) | A tag is SipHash, and not HMAC. | Holds |
+| [flat-batches](flat-batches.md) | A slice is one array and one flat object, and shares no buffer. | Holds |
 | [publisher-identity](publisher-identity.md) | A publisher ID holds both of an app's keys, and a session fences its earlier self. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
 | [publisher-ids-that-end](publisher-ids-that-end.md) | Publisher IDs expire, so that a partition can forget them. | Amended by [attacking-the-shares](attacking-the-shares.md) and [rows-without-a-vote](rows-without-a-vote.md) |
 | [rows-without-a-vote](rows-without-a-vote.md) | A renewal takes over its predecessor's row, and each member assigns a fixed stock of further rows. | Holds |
@@ -68,7 +70,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [founding-without-a-trusted-party](founding-without-a-trusted-party.md) | Each member makes its own keys, and all compare one fingerprint. | Holds |
 | [deciding-together](deciding-together.md) | Every change is a motion that authorities sign. | Amended by [shares-that-come-back](shares-that-come-back.md) |
 | [private-topics](private-topics.md) | A new topic is private, a shared one has a least age, and a gateway serves no unlisted common name of a rival. | Holds |
-| [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | A patch, not merged |
+| [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |

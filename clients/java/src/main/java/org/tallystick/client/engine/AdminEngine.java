@@ -31,6 +31,7 @@ import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.KeyRegistry;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
@@ -46,7 +47,7 @@ import org.tallystick.ledger.roster.SeatChange;
 public final class AdminEngine {
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
-    private final AppId app;
+    final AppId app;
     private final Routes routes;
     private final TopicDirectory topics;
     private final GovernanceReader governance;
@@ -77,12 +78,20 @@ public final class AdminEngine {
 
     /** The catalog must not be kept, as it goes on changing on the client's thread. */
     public <T> CompletableFuture<QueryResult<T>> read(Function<Catalog, T> reader) {
+        return read(reader, true);
+    }
+
+    /** @param takesUnconfirmed whether a log that may be forged will do, marked as possibly stale, if no quorum answers */
+    public <T> CompletableFuture<QueryResult<T>> read(Function<Catalog, T> reader, boolean takesUnconfirmed) {
         var read = new CompletableFuture<QueryResult<Catalog>>();
         CompletableFuture<QueryResult<T>> result =
                 read.thenApply(found -> new QueryResult<>(reader.apply(found.value()), found.possiblyStale()));
-        governance.readAll(
+        governance.await(
+                catalog -> false,
                 Assurance.BEST_EFFORT,
+                routes.requestDeadline(),
                 (catalog, isConfirmed) -> read.complete(new QueryResult<>(catalog, !isConfirmed)),
+                takesUnconfirmed ? catalog -> read.complete(new QueryResult<>(catalog, true)) : null,
                 result::completeExceptionally);
         return result;
     }
@@ -149,7 +158,7 @@ public final class AdminEngine {
     }
 
     /** Looks first, because a pointless record would stay in the log for every client to replay. */
-    private <T> CompletableFuture<T> submit(
+    <T> CompletableFuture<T> submit(
             Encodable record,
             String kind,
             Function<Catalog, Optional<T>> outcome,
@@ -179,9 +188,12 @@ public final class AdminEngine {
 
     CompletableFuture<TopicList> list() {
         var result = new CompletableFuture<TopicList>();
-        governance.readAll(
+        governance.await(
+                catalog -> false,
                 Assurance.BEST_EFFORT,
+                routes.requestDeadline(),
                 (catalog, isConfirmed) -> result.complete(new TopicList(catalog.topics(), !isConfirmed)),
+                catalog -> result.complete(new TopicList(catalog.topics(), true)),
                 result::completeExceptionally);
         return result;
     }
@@ -213,7 +225,7 @@ public final class AdminEngine {
                 result::completeExceptionally);
     }
 
-    private String member() {
+    String member() {
         return trusted.memberName(app.member());
     }
 
@@ -322,6 +334,7 @@ public final class AdminEngine {
         byte[] record = command.encode();
         boolean mayBeLong = command instanceof AddGroup
                 || command instanceof Enactment
+                || KeyRegistry.mayBeLong(record)
                 || (Courier.is(app) && OpenMotion.isSeatChange(record));
         if (!mayBeLong && record.length > maxBytes) {
             result.completeExceptionally(new ClientException(

@@ -5,13 +5,16 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
+import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.LoggedRecord;
@@ -21,7 +24,9 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
@@ -38,6 +43,7 @@ public final class TopicDirectory {
 
     public final GovernanceReader governance;
     public final DenialChecker denials;
+    public final KeyHolder keyHolder;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -45,11 +51,17 @@ public final class TopicDirectory {
     private final Routes routes;
     private final ReceiptFactory receipts;
     private final Map<String, Topic> used = new HashMap<>(2);
+    private final Set<List<?>> everUsed = new HashSet<>(2);
     /** The first partitions of topics that a recovery has lost. A new topic may take such a one's name, so that is looked up again. */
     private final Set<Integer> lost = new HashSet<>(0);
 
     /** By its first partition, the last recovery as of which a quorum has shown a topic not to be lost. */
     private final Map<Integer, Integer> confirmed = new HashMap<>(2);
+
+    /** Of the encrypted topics in use, by first partition. */
+    private final Map<Integer, KeyWatch> keyWatches = new HashMap<>(0);
+
+    private final Map<Integer, KeyWatch> unconfirmedWatches = new HashMap<>(0);
 
     private final LostDecisionsCheck lossCheck;
 
@@ -61,7 +73,8 @@ public final class TopicDirectory {
 
     private boolean isClosed;
 
-    public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes) {
+    public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, KeyHolder keyHolder) {
+        this.keyHolder = keyHolder;
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.app = app;
@@ -86,17 +99,28 @@ public final class TopicDirectory {
         return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery() && !lossCheck.isOutdated();
     }
 
+    /** For an encrypted topic that {@link #find} has found. */
+    public KeyWatch keysOf(Topic topic) {
+        KeyWatch watch = keyWatches.get(topic.firstPartition());
+        return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(topic.firstPartition()));
+    }
+
+    /** The client has changed a topic's keys itself. */
+    public void learnKeys(Catalog catalog) {
+        keyWatches.values().forEach(watch -> watch.learn(catalog));
+    }
+
     public boolean isLost(Topic topic) {
         return !lost.isEmpty() && lost.contains(topic.firstPartition());
     }
 
     /** True for a topic that {@link #findKept} took from an unconfirmed log, until {@link #find} has found the same. */
     public boolean isUnconfirmed(Topic topic) {
-        Topic found = used.get(topic.name());
-        return found == null
-                || found.firstPartition() != topic.firstPartition()
-                || found.partitionCount() != topic.partitionCount()
-                || !found.groups().equals(topic.groups());
+        return !everUsed.contains(identityOf(topic));
+    }
+
+    private static List<?> identityOf(Topic topic) {
+        return List.of(Placement.of(topic), topic.isEncrypted());
     }
 
     private void onLost(int partition) {
@@ -118,6 +142,32 @@ public final class TopicDirectory {
      */
     public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         findProven(name, 0, deadlineMicros, false, found, failed);
+    }
+
+    /** Like {@link #find}, without a deadline. For an encrypted topic it also waits until messages may be sealed. */
+    public void findForPublishing(String name, Consumer<Topic> found, Consumer<ClientException> failed) {
+        find(
+                name,
+                Scheduler.NEVER,
+                topic -> {
+                    if (topic.isEncrypted() && !keysOf(topic).lease.maySeal()) {
+                        keysOf(topic)
+                                .lease
+                                .await(
+                                        () -> {
+                                            if (keysOf(topic).isLost()) {
+                                                lost.add(topic.firstPartition());
+                                                findForPublishing(name, found, failed);
+                                            } else {
+                                                found.accept(topic);
+                                            }
+                                        },
+                                        failed);
+                    } else {
+                        found.accept(topic);
+                    }
+                },
+                failed);
     }
 
     /**
@@ -253,7 +303,7 @@ public final class TopicDirectory {
         private final String name;
         private final int proofEpoch;
         private final long deadlineMicros;
-        private final boolean takesUnconfirmed;
+        private final @Nullable Consumer<Catalog> ifUnconfirmed;
         private final Consumer<Topic> found;
         private final Consumer<ClientException> failed;
         private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
@@ -272,7 +322,7 @@ public final class TopicDirectory {
             this.name = name;
             this.proofEpoch = proofEpoch;
             this.deadlineMicros = deadlineMicros;
-            this.takesUnconfirmed = takesUnconfirmed;
+            this.ifUnconfirmed = takesUnconfirmed ? catalog -> conclude(catalog, true) : null;
             this.found = found;
             this.failed = failed;
         }
@@ -289,18 +339,19 @@ public final class TopicDirectory {
             // The group first asked has this long to itself.
             headStart.setIn(SLOW_RETRY_MICROS);
             nextFollower.setIn(2 * SLOW_RETRY_MICROS);
-            GovernanceReader first = follower();
-            first.await(
-                    this::isAnsweredBy,
-                    Assurance.ONE_MEMBER,
-                    deadlineMicros,
-                    takesUnconfirmed,
-                    (catalog, isConfirmed) -> {
-                        if (!conclude(first, catalog)) {
-                            askBoth();
-                        }
-                    },
-                    this::fail);
+
+            follower()
+                    .await(
+                            this::isAnsweredBy,
+                            Assurance.ONE_MEMBER,
+                            deadlineMicros,
+                            (catalog, isConfirmed) -> {
+                                if (!conclude(catalog)) {
+                                    askBoth();
+                                }
+                            },
+                            ifUnconfirmed,
+                            this::fail);
         }
 
         /** Both groups may be down, and any other has the proof. One further group is asked at a time, each in turn. */
@@ -318,11 +369,11 @@ public final class TopicDirectory {
                                 this::isAnsweredBy,
                                 Assurance.NONE,
                                 scheduler.now() + TIMEOUT_MICROS,
-                                takesUnconfirmed,
                                 (catalog, isConfirmed) -> {
                                     firstFollower = isOver ? firstFollower : group;
-                                    conclude(follower(group), catalog);
+                                    conclude(catalog);
                                 },
+                                ifUnconfirmed,
                                 error -> {});
             }
         }
@@ -331,14 +382,15 @@ public final class TopicDirectory {
         private void askBoth() {
             if (!isOver) {
                 askRoot();
-                GovernanceReader first = follower();
-                first.await(
-                        this::isAnsweredBy,
-                        Assurance.NONE,
-                        deadlineMicros,
-                        takesUnconfirmed,
-                        (catalog, isConfirmed) -> conclude(first, catalog),
-                        this::fail);
+
+                follower()
+                        .await(
+                                this::isAnsweredBy,
+                                Assurance.NONE,
+                                deadlineMicros,
+                                (catalog, isConfirmed) -> conclude(catalog),
+                                ifUnconfirmed,
+                                this::fail);
             }
         }
 
@@ -354,15 +406,15 @@ public final class TopicDirectory {
                     this::isAnsweredBy,
                     assurance,
                     deadlineMicros,
-                    takesUnconfirmed,
                     (catalog, isConfirmed) -> {
                         if (catalog.topic(name).isEmpty()) {
                             fail(missing(name, catalog));
-                        } else if (!conclude(governance, catalog)) {
+                        } else if (!conclude(catalog)) {
                             // The topic exists, so its checkpoint is due.
                             askRoot(Assurance.NONE);
                         }
                     },
+                    ifUnconfirmed,
                     this::fail);
         }
 
@@ -378,15 +430,29 @@ public final class TopicDirectory {
         }
 
         /** Returns false if the look-up goes on. */
-        private boolean conclude(GovernanceReader reader, Catalog catalog) {
+        private boolean conclude(Catalog catalog) {
+            return conclude(catalog, false);
+        }
+
+        private boolean conclude(Catalog catalog, boolean isUnconfirmed) {
             if (isAnsweredBy(catalog) && end()) {
                 Topic topic = catalog.topic(name).orElseThrow();
-                if (reader.isUnconfirmed()) {
-                    trusted.learnUnconfirmedHosts(topic);
+                String objection = objectionTo(topic);
+                if (objection == null) {
+                    if (isUnconfirmed) {
+                        useUnconfirmed(topic, catalog);
+                    } else {
+                        use(topic, catalog);
+                    }
+                    found.accept(topic);
+
                 } else {
-                    use(topic, catalog);
+                    failed.accept(new ClientException(
+                            Failure.NO_KEY,
+                            "The topic " + name + " is "
+                                    + (topic.isEncrypted() ? "owned by " + topic.owner() : "not encrypted") + ", but "
+                                    + objection + ". So it was not used."));
                 }
-                found.accept(topic);
             }
             return isOver;
         }
@@ -406,6 +472,24 @@ public final class TopicDirectory {
         }
     }
 
+    /** Why a message that is meant to be secret could leak through this topic, or null. */
+    private @Nullable String objectionTo(Topic topic) {
+        SecretTopics expected = keyHolder.expectationOf(topic.name()).orElse(null);
+        if (expected != null && !expected.describes(topic)) {
+            return "this app's profile says that it must be an encrypted topic of " + expected.owner();
+        }
+        Topic before = used.get(topic.name());
+        return before != null
+                        && before.isEncrypted()
+                        && !new SecretTopics(before.name(), before.owner()).describes(topic)
+                ? "its name was that of an encrypted topic of " + before.owner() + ", which a recovery has lost"
+                : null;
+    }
+
+    Route routeTo(int group) {
+        return routes.main(group);
+    }
+
     private GovernanceReader newReader(int group) {
         return new GovernanceReader(
                 scheduler, trusted, app, routes.main(group), routes.main(GroupTree.ROOT).rosterCheck);
@@ -419,7 +503,7 @@ public final class TopicDirectory {
         return follower(firstFollower);
     }
 
-    private GovernanceReader follower(int group) {
+    GovernanceReader follower(int group) {
         return followers.computeIfAbsent(group, ignored -> {
             var reader = newReader(group);
             reader.learnKept();
@@ -431,8 +515,23 @@ public final class TopicDirectory {
     private void use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
+        everUsed.add(identityOf(topic));
         lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
+        if (topic.isEncrypted()) {
+            keyWatches
+                    .computeIfAbsent(
+                            topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog, false))
+                    .learn(catalog);
+        }
+    }
+
+    /** P5: only the owner can sign a grant, so a reader may take keys from a log that may be forged. A publisher never does. */
+    private void useUnconfirmed(Topic topic, Catalog catalog) {
+        trusted.learnUnconfirmedHosts(topic);
+        if (topic.isEncrypted()) {
+            unconfirmedWatches.put(topic.firstPartition(), new KeyWatch(scheduler, this, topic, catalog, true));
+        }
     }
 
     private ClientException missing(String name, Catalog catalog) {
