@@ -33,7 +33,7 @@ class ClocksSetBackTest extends SevenMemberStory {
         var another = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT);
         Topic untouched = topicOf("untouched", 1);
         dateABatchAhead(Duration.ofHours(hoursAhead), forMinutes);
-        var viewChanges = statementsOf(CUSTOMS, Statement.ViewChange.class);
+        var viewChanges = statementsOf(CUSTOMS, Statement.LockHeight.class);
 
         sender.send(releases, 0, "first").send(untouched, 0, "elsewhere").await();
         exchange.runFor(10 * MINUTE);

@@ -8,7 +8,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.simulator.app.Publication;
 
-/** A member was cut off while an idle partition changed its leader. No certificate tells it so, and it must not accuse the former one. */
+/** A member was cut off while an idle partition changed its leader. What would tell it so is lost, and it must not accuse the former one. */
 class FormerLeaderTest extends SevenMemberStory {
     @Test
     void theFormerLeaderIsNotAccusedOfItsSuccessorsDelay() {
@@ -18,8 +18,10 @@ class FormerLeaderTest extends SevenMemberStory {
         exchange.runUntil(() -> !member(NORTH_PORT).isRunning());
         member(NORTH_PORT).start();
         exchange.runFor(2 * SECOND);
+        Runnable deaf = exchange.network().block((_, to, message) -> to.member() == CUSTOMS && startsAView(message));
         cut.run();
         exchange.runFor(3 * SECOND);
+        deaf.run();
         assertThat(member(CUSTOMS).views().getOrDefault(RELEASES, 0L)).isZero();
         assertThat(member(NORTH_PORT).views().get(RELEASES)).isPositive();
         exchange.network().delay(SECOND, (_, _, message) -> message instanceof Proposal);

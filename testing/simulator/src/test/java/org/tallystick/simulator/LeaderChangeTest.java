@@ -176,16 +176,17 @@ class LeaderChangeTest extends SevenMemberStory {
     }
 
     @Test
-    void idlePartitionsCostNoSyncAndNoViewChangeEvenWhenAMemberDies() {
+    void idlePartitionsCostTwoEnvelopesWhenAMemberDiesAndThenNoSync() {
         topicOf("idle", 200);
         exchange.runFor(SECOND);
         Set<Envelope> signed = messagesFrom(SOUTH_PORT, Envelope.class);
-        long syncs = member(SOUTH_PORT).storage().syncs();
 
         member(NORTH_PORT).cutPower();
+        exchange.runFor(SECOND);
+        long syncs = member(SOUTH_PORT).storage().syncs();
         exchange.runFor(20 * SECOND);
 
-        assertThat(signed).isEmpty();
+        assertThat(signed).hasSize(2);
         assertThat(member(SOUTH_PORT).storage().syncs()).isEqualTo(syncs);
     }
 
@@ -207,7 +208,7 @@ class LeaderChangeTest extends SevenMemberStory {
                 .allSatisfy((_, count) -> assertThat(count).isEqualTo(10));
         assertThat(signed.stream()
                         .filter(envelope ->
-                                envelope.statements().stream().anyMatch(Statement.ViewChange.class::isInstance)))
+                                envelope.statements().stream().anyMatch(Statement.LockHeight.class::isInstance)))
                 .hasSizeBetween(1, its.size() / 4);
 
         member(NORTH_PORT).start();
@@ -218,13 +219,13 @@ class LeaderChangeTest extends SevenMemberStory {
 
     @Test
     void aDeadSuccessorIsSkipped() {
+        List<Statement.LockHeight> reports = statementsOf(CUSTOMS, Statement.LockHeight.class);
         members(NORTH_PORT, NEXT_LEADER).forEach(SimulatedMachine::cutPower);
         exchange.runFor(2 * SECOND);
-        List<Statement.ViewChange> reports = statementsOf(CUSTOMS, Statement.ViewChange.class);
 
         publishAndWait("release");
 
-        assertThat(reports).extracting(Statement.ViewChange::view).containsExactly(2L);
+        assertThat(reports).filteredOn(report -> report.partition() == RELEASES).extracting(Statement.LockHeight::view).containsExactly(2L);
     }
 
     @Test

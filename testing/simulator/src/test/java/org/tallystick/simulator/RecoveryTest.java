@@ -234,7 +234,10 @@ class RecoveryTest extends SevenMemberStory {
                 assertThat(envelope.statements())
                         .noneMatch(said -> said instanceof Statement.ViewChange viewChange
                                 && viewChange.partition() == RELEASES
-                                && viewChange.lock().height() == 0);
+                                && viewChange.lock().height() == 0)
+                        .noneMatch(said -> said instanceof Statement.LockHeight lock
+                                && lock.partition() == RELEASES
+                                && lock.height() == 0);
             }
         });
         Runnable heal = exchange.network()
@@ -394,10 +397,10 @@ class RecoveryTest extends SevenMemberStory {
         exchange.runUntilCaughtUp(all);
 
         Topic later = topicOf("later", 7);
-        Set<NewViews> starts = messagesFrom(INSURER, NewViews.class);
+        long viewChanges = exchange.count(Milestone.VIEW_CHANGE);
         publishEverywhereAndWait(later, "new");
 
-        assertThat(starts).as("view changes before a new topic's first batches").isEmpty();
+        assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("none before a new topic's first batches").isEqualTo(viewChanges);
         for (SimulatedMachine machine : all) {
             assertThat(machine.views().values()).hasSize(9).allMatch(view -> LeaderSchedule.recoveryOf(view) == 1);
             assertThat(machine.whileStopped(StoppedReplica::status).enacted().number())

@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.consensus.message.NewViews;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -142,5 +143,12 @@ abstract class SevenMemberStory {
 
     final long nowMicros() {
         return exchange.context().world().nowMicros();
+    }
+
+    /** True for what a view starts from, whether the short way or the long. */
+    static boolean startsAView(PeerMessage message) {
+        return message instanceof NewViews
+                || (message instanceof Envelope envelope
+                        && envelope.statements().stream().anyMatch(Statement.LockHeight.class::isInstance));
     }
 }

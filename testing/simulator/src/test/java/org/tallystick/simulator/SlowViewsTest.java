@@ -23,7 +23,7 @@ class SlowViewsTest extends SevenMemberStory {
     private static final int PARTITIONS = 2_100;
 
     private void viewsTakeToStart(long micros) {
-        exchange.network().delay(micros, (_, _, message) -> message instanceof NewViews);
+        exchange.network().delay(micros, (_, _, message) -> startsAView(message));
     }
 
     private void assertAcknowledgedInTheEnd(Publication publication) {
@@ -73,14 +73,13 @@ class SlowViewsTest extends SevenMemberStory {
         // checkpoint.
         exchange.runFor(SECOND);
         exchange.cutPowerEverywhere();
-        exchange.network().delay(3 * SECOND / 2, (_, _, message) -> !(message instanceof NewViews));
+        exchange.network().delay(3 * SECOND / 2, (_, _, message) -> !startsAView(message));
         viewsTakeToStart(12 * SECOND);
         exchange.startAll();
 
         assertThat(exchange.reaches(() -> endsInACheckpoint(brief), LONG_ENOUGH))
                 .isTrue();
-        assertThat(exchange.leaderOf(brief.partitionId(0))).isEqualTo(SOUTH_PORT);
-        assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("its renewal").isOne();
+        assertThat(member(CUSTOMS).views().get(brief.partitionId(0))).as("its renewal").isEqualTo(7);
     }
 
     /** Every checkpoint arrives too late for its date to be accepted, and the view in which it is proposed is then stuck. */
@@ -114,28 +113,6 @@ class SlowViewsTest extends SevenMemberStory {
         assertThat(exchange.count(Milestone.VIEW_CHANGE))
                 .as("about one for each partition")
                 .isBetween((long) PARTITIONS, PARTITIONS * 11L / 10);
-    }
-
-    @Test
-    void afterAPowerCutLeadersHaveAGraceForAsLongAsViewsAreBeingRenewed() {
-        Topic wide = topicOf("wide", 35);
-        exchange.cutPowerEverywhere();
-        viewsTakeToStart(5 * SECOND);
-        exchange.startAll();
-
-        for (int i = 0; i < wide.partitionCount(); i++) {
-            // A publisher of its own, as one that has met slow answers holds its messages back.
-            exchange.publisherAt(i % 7, true).publish(wide, i, "trade " + i, 10);
-            if (i % 7 == 6) {
-                exchange.runUntilAppsAreDone();
-            }
-        }
-        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view % 7 == 0);
-
-        exchange.runFor(3 * SECOND);
-        publish("after the grace");
-        exchange.runFor(3 * SECOND);
-        assertThat(exchange.leaderOf(RELEASES)).isNotEqualTo(NORTH_PORT);
     }
 
     @Test

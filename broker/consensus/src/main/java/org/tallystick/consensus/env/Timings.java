@@ -33,9 +33,6 @@ public final class Timings {
     /** The period falls more slowly than a backlog drains, because the work in that backlog is old. */
     public static final long PERIOD_HALF_LIFE_MICROS = 3 * SECOND;
 
-    /** The period for a partition's first work after a restart. Cold nodes meet every handshake and every renewal at once. */
-    public static final long FIRST_PERIOD_MICROS = 3 * SECOND;
-
     /** What a leader has for a checkpoint that no clock makes due. Every partition may need one at the same moment. */
     public static final long CHECKPOINT_MICROS = 10 * SECOND;
 

@@ -14,7 +14,6 @@ public final class LeaderTimeout {
     private final UsualDelay usual;
     private final PerPartition<PartitionTimes> partitionTimes = new PerPartition<>(PartitionTimes::new);
     private final RecentPeak measured = new RecentPeak(Timings.PERIOD_HALF_LIFE_MICROS);
-    private long renewingUntil;
     private long caughtUpSince = Clock.NEVER;
 
     public LeaderTimeout(Environment env, UsualDelay usual, boolean isRestart) {
@@ -23,7 +22,6 @@ public final class LeaderTimeout {
         // Nothing has been measured yet, and the first burst of renewals holds up heartbeats before any round trip
         // shows it.
         measured.add(isRestart ? 4 * env.tuning().minPatienceMicros() : 0);
-        renewingUntil = isRestart ? Long.MAX_VALUE : Clock.NEVER;
     }
 
     void update(long elapsedMicros) {
@@ -37,23 +35,7 @@ public final class LeaderTimeout {
      * and so multiply the period at each go.
      */
     public void onCertified(Partition partition, long waitingSince) {
-        if (!isFirstRenewal(partition)) {
-            usual.onCertified(partition, waitedInAll(Math.max(waitingSince, timesOf(partition).viewEnteredAt)));
-        }
-    }
-
-    /**
-     * After a power cut every view must be renewed, and replacing leaders would only add to that work. It goes on for as long as
-     * partitions keep entering their first view since the restart. Each does that only once, so nobody can draw it out for ever.
-     */
-    void extendRenewals() {
-        if (env.now() < renewingUntil) {
-            renewingUntil = env.now() + 2 * Timings.FIRST_PERIOD_MICROS;
-        }
-    }
-
-    private boolean isFirstRenewal(Partition partition) {
-        return env.now() < renewingUntil && timesOf(partition).certifiedAt == Clock.NEVER;
+        usual.onCertified(partition, waitedInAll(Math.max(waitingSince, timesOf(partition).viewEnteredAt)));
     }
 
     /** How much of a wait falls to the partition's present leader. A wait for a planned change does. */
@@ -68,7 +50,6 @@ public final class LeaderTimeout {
 
     void onCaughtUp() {
         caughtUpSince = env.now();
-        extendRenewals();
     }
 
     long caughtUpSince() {
@@ -90,8 +71,7 @@ public final class LeaderTimeout {
 
     /** Longer where several leaders in a row have failed. */
     public long periodMicros(Partition partition) {
-        return timesOf(partition)
-                .backOff(Math.max(periodMicros(), isFirstRenewal(partition) ? Timings.FIRST_PERIOD_MICROS : 0));
+        return timesOf(partition).backOff(periodMicros());
     }
 
     /** A peer that is not heard for this long is out of touch. When every leader is slow, so are heartbeats. */

@@ -230,9 +230,6 @@ public final class Pacemaker {
         if (cause == CoreListener.Cause.QUORUM_ASKED && leaderFailed) {
             peers.onDeposed(formerLeader);
         }
-        if (cause == CoreListener.Cause.QUORUM_ASKED && times.viewEnteredAt == Clock.NEVER) {
-            timeout.extendRenewals();
-        }
         times.onNewView(env, leaderFailed);
         stalledAt = leaderFailed && times.leadersLeft > 2 * env.seat().size() ? env.now() : stalledAt;
         if (cause == CoreListener.Cause.RECOVERY) {
