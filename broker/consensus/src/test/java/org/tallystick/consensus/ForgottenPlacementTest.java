@@ -1,6 +1,6 @@
 package org.tallystick.consensus;
 
-import org.tallystick.consensus.message.Envelope;
+import org.tallystick.ledger.proof.CertifiedRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -95,10 +95,6 @@ class ForgottenPlacementTest {
             journal.add(new JournalRecord.Counter(counter));
             exchange.start(GROUP, reporter, journal);
         }
-        // The liar does not renew that view, as its replica would.
-        MemoryExchange.Network before = exchange.network;
-        exchange.network = (from, to, message) -> before.carries(from, to, message)
-                && !(from.member == LYING_LEADER && message instanceof Envelope && prepared.isEmpty());
         exchange.runFor(3 * SECOND);
         long firstView = LeaderSchedule.firstViewOf(bases.number(), MEMBERS);
         assertThat(victim().replica.viewOf(NEW_PARTITION)).isEqualTo(firstView);
@@ -123,8 +119,11 @@ class ForgottenPlacementTest {
         // An empty node takes no governance from its peers in its first 3 s.
         exchange.runFor(4 * SECOND);
         Node liar = exchange.node(GROUP, LYING_LEADER);
-        liar.deliver(
-                VICTIM, new HistoryReply(HistoryQuery.Purpose.CATCH_UP, 0, liar.log(Catalog.GOVERNANCE_PARTITION)));
+        // It takes one range from each reply.
+        for (CertifiedRange range : liar.log(Catalog.GOVERNANCE_PARTITION)) {
+            liar.deliver(VICTIM, new HistoryReply(HistoryQuery.Purpose.CATCH_UP, 0, List.of(range)));
+            exchange.runFor(SECOND / 10);
+        }
     }
 
     private void proposeToTheVictim(long view, String app) {

@@ -88,8 +88,8 @@ final class ViewChanges {
     }
 
     /**
-     * A lock that ranks as high as a commit extends it, and so is as high. That fails only where thieves of retired keys have named a
-     * late view for an early certificate. Such a lock lies before the rekey checkpoint, or else below the head (P1).
+     * A lock that ranks as high as a commit extends it, and so is as high. That can fail only where thieves of retired keys have named
+     * a late view for an early certificate. Such a lock lies before the rekey checkpoint, or else below the head (P1).
      */
     private boolean isLockHeightSound(Partition partition) {
         return partition.maySpeak() && checkpoints.hasRekeyCheckpoint(partition) && !partition.isLockedBelowItsHead();
