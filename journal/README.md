@@ -17,7 +17,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-envelope-per-sync](one-envelope-per-sync.md) | One signed tree holds all that a node says after a sync. | Holds |
 | [how-votes-travel](how-votes-travel.md) | Votes go to all, at an interval that follows the node's load. | Holds |
 | [waves](waves.md) | Proposing in waves, and votes on the replica's thread, were built and lost. Checkpoints that go together are not yet timed. | Holds |
-| [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Holds |
+| [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Replaced by [the-joint-view-change](the-joint-view-change.md) |
+| [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Holds |
+| [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |

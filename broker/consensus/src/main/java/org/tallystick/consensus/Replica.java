@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.consensus.health.JointChanges;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -37,6 +36,7 @@ import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
+import org.tallystick.consensus.health.JointChanges;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;

@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.proof.CertifiedRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -24,6 +23,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
@@ -119,9 +119,11 @@ class ForgottenPlacementTest {
         // An empty node takes no governance from its peers in its first 3 s.
         exchange.runFor(4 * SECOND);
         Node liar = exchange.node(GROUP, LYING_LEADER);
-        // It takes one range from each reply.
+        // It takes a range at once only from more than f of them.
         for (CertifiedRange range : liar.log(Catalog.GOVERNANCE_PARTITION)) {
-            liar.deliver(VICTIM, new HistoryReply(HistoryQuery.Purpose.CATCH_UP, 0, List.of(range)));
+            for (Node peer : exchange.nodes(GROUP, List.of(LYING_LEADER, LIARS.getLast(), RESTORED))) {
+                peer.deliver(VICTIM, new HistoryReply(HistoryQuery.Purpose.CATCH_UP, 0, List.of(range)));
+            }
             exchange.runFor(SECOND / 10);
         }
     }

@@ -98,7 +98,8 @@ class JointViewChangeTest {
         group.hosts.get(LEADER).reaches = (_, _) -> true;
         trade(SECOND);
 
-        assertThat(sent).anyMatch(it -> it instanceof Heartbeat beat && beat.opinion().missed() == 1 << LEADER);
+        assertThat(sent)
+                .anyMatch(it -> it instanceof Heartbeat beat && beat.opinion().missed() == 1 << LEADER);
         assertThat(statementsIn(sent)).noneMatch(Statement.AskView.class::isInstance);
     }
 
@@ -111,7 +112,8 @@ class JointViewChangeTest {
         group.hosts.get(LEADER).syncMicros = 140 * MILLISECOND;
         trade(2 * SECOND);
 
-        assertThat(sent).noneMatch(it -> it instanceof Heartbeat beat && beat.opinion().missed() != 0);
+        assertThat(sent)
+                .noneMatch(it -> it instanceof Heartbeat beat && beat.opinion().missed() != 0);
     }
 
     @Test
@@ -137,15 +139,16 @@ class JointViewChangeTest {
     void nobodyStartsFromItsHeadBelowACommit() {
         group.createPartitions(MEMBERS);
         List<Integer> liars = List.of(NEXT, ACCOMPLICE);
-        group.hosts.forEach(host ->
-                host.reaches = (to, message) -> message instanceof Heartbeat || !(BEHIND.contains(to) || has(message, Phase.COMMIT)));
+        group.hosts.forEach(host -> host.reaches =
+                (to, message) -> message instanceof Heartbeat || !(BEHIND.contains(to) || has(message, Phase.COMMIT)));
         group.submit(HOME, 0, 0, List.of(PARTITION), new byte[1]);
         group.runFor(20 * MILLISECOND);
         var prepared = new ArrayList<JournalRecord>();
         for (MemoryGroup.Host host : group.hosts) {
             int member = group.hosts.indexOf(host);
             host.onSynced = records -> prepared.addAll(liars.contains(member) ? List.of() : records);
-            host.reaches = (_, message) -> message instanceof Heartbeat || (message instanceof Envelope && !liars.contains(member));
+            host.reaches = (_, message) ->
+                    message instanceof Heartbeat || (message instanceof Envelope && !liars.contains(member));
         }
 
         for (int member : List.of(NEXT, ACCOMPLICE, LEADER)) {
@@ -153,9 +156,15 @@ class JointViewChangeTest {
         }
         liars.forEach(liar -> tellAll(liar, new Statement.LockHeight(PARTITION, 1, 0)));
         group.runFor(20 * MILLISECOND);
-        Submission slice = group.firstSlices(NEXT, PARTITION, IntStream.of(1), new byte[1]).getFirst();
+        Submission slice =
+                group.firstSlices(NEXT, PARTITION, IntStream.of(1), new byte[1]).getFirst();
         Batch rival = Batch.after(
-                ChainHead.genesis(group.roster.exchange(), PARTITION), 0, 0, group.wallMillis(), 2, List.of(slice.slice()));
+                ChainHead.genesis(group.roster.exchange(), PARTITION),
+                0,
+                0,
+                group.wallMillis(),
+                2,
+                List.of(slice.slice()));
         var proposal = new Proposal(List.of(new Proposal.Entry(1, rival, List.of(slice.authenticator()))));
         group.hosts.get(NEXT).peers().forEach(to -> group.hosts.get(NEXT).deliver(to, proposal));
         group.runFor(20 * MILLISECOND);
@@ -226,18 +235,29 @@ class JointViewChangeTest {
     }
 
     private static boolean has(PeerMessage message, Phase phase) {
-        return statementsIn(List.of(message)).anyMatch(said -> said instanceof Statement.Vote vote && vote.phase() == phase);
+        return statementsIn(List.of(message))
+                .anyMatch(said -> said instanceof Statement.Vote vote && vote.phase() == phase);
     }
 
     private static Stream<Statement> statementsIn(List<PeerMessage> messages) {
         return messages.stream()
-                .flatMap(message -> message instanceof Envelope envelope ? envelope.statements().stream() : Stream.empty());
+                .flatMap(message ->
+                        message instanceof Envelope envelope ? envelope.statements().stream() : Stream.empty());
     }
 
     private static Heartbeat missingTheLeader(Heartbeat beat) {
         Heartbeat.Opinion said = beat.opinion();
         var lie = new Heartbeat.Opinion(
-                0, 1 << LEADER, false, 0, 0, said.clockMicros(), said.echoMicros(), said.heard(), said.fitness(), said.storedStart());
+                0,
+                1 << LEADER,
+                false,
+                0,
+                0,
+                said.clockMicros(),
+                said.echoMicros(),
+                said.heard(),
+                said.fitness(),
+                said.storedStart());
         return new Heartbeat(beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), lie, beat.heights());
     }
 

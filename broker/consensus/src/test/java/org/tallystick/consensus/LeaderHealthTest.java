@@ -512,9 +512,7 @@ class LeaderHealthTest {
             pass(600 * MILLISECOND);
         }
 
-        assertThat(led)
-                .as("one, two and four from each of six")
-                .containsExactly(6, 18, 42);
+        assertThat(led).as("one, two and four from each of six").containsExactly(6, 18, 42);
         group.runUntil(() -> ledBy(LEADER) == 90);
     }
 

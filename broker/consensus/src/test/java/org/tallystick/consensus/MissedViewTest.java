@@ -1,12 +1,12 @@
 package org.tallystick.consensus;
 
-import org.tallystick.consensus.message.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
@@ -64,7 +64,10 @@ class MissedViewTest {
             group.runFor(MILLISECOND);
         }
 
-        assertThat(sent).filteredOn(ViewQuery.class::isInstance).as("one to each peer in view 0, and in view 1").hasSize(2 * (MEMBERS - 1));
+        assertThat(sent)
+                .filteredOn(ViewQuery.class::isInstance)
+                .as("one to each peer in view 0, and in view 1")
+                .hasSize(2 * (MEMBERS - 1));
         assertThat(timeToPublishWithTwoDown()).isLessThan(PROMPT_MICROS);
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.proof.Phase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** How long a replica waits for a leader, how often it repeats itself, and how many view changes it starts at once. */

@@ -225,7 +225,10 @@ class LeaderChangeTest extends SevenMemberStory {
 
         publishAndWait("release");
 
-        assertThat(reports).filteredOn(report -> report.partition() == RELEASES).extracting(Statement.LockHeight::view).containsExactly(2L);
+        assertThat(reports)
+                .filteredOn(report -> report.partition() == RELEASES)
+                .extracting(Statement.LockHeight::view)
+                .containsExactly(2L);
     }
 
     @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,7 +14,6 @@ import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
-import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
@@ -400,7 +398,9 @@ class RecoveryTest extends SevenMemberStory {
         long viewChanges = exchange.count(Milestone.VIEW_CHANGE);
         publishEverywhereAndWait(later, "new");
 
-        assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("none before a new topic's first batches").isEqualTo(viewChanges);
+        assertThat(exchange.count(Milestone.VIEW_CHANGE))
+                .as("none before a new topic's first batches")
+                .isEqualTo(viewChanges);
         for (SimulatedMachine machine : all) {
             assertThat(machine.views().values()).hasSize(9).allMatch(view -> LeaderSchedule.recoveryOf(view) == 1);
             assertThat(machine.whileStopped(StoppedReplica::status).enacted().number())

@@ -1,6 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.consensus.message.NewViews;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;

@@ -79,7 +79,9 @@ class SlowViewsTest extends SevenMemberStory {
 
         assertThat(exchange.reaches(() -> endsInACheckpoint(brief), LONG_ENOUGH))
                 .isTrue();
-        assertThat(member(CUSTOMS).views().get(brief.partitionId(0))).as("its renewal").isEqualTo(7);
+        assertThat(member(CUSTOMS).views().get(brief.partitionId(0)))
+                .as("its renewal")
+                .isEqualTo(7);
     }
 
     /** Every checkpoint arrives too late for its date to be accepted, and the view in which it is proposed is then stuck. */

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.catchup;
 
-import org.tallystick.consensus.health.PartitionTimes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -15,6 +14,7 @@ import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.PartitionTimes;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;

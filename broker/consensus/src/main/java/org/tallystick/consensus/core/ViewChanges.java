@@ -30,7 +30,8 @@ final class ViewChanges {
     private final CoreListener listener;
     private final List<NewView> toBroadcast = new ArrayList<>();
 
-    ViewChanges(Seat seat, Clock clock, Checkpoints checkpoints, Vetoes vetoes, PeerStatus peers, CoreListener listener) {
+    ViewChanges(
+            Seat seat, Clock clock, Checkpoints checkpoints, Vetoes vetoes, PeerStatus peers, CoreListener listener) {
         this.seat = seat;
         this.clock = clock;
         this.checkpoints = checkpoints;
@@ -70,7 +71,8 @@ final class ViewChanges {
 
     private void announce(Partition partition) {
         stateLockHeight(partition);
-        if (!needsNoNewView(partition) || partition.viewVotes().of(partition.leader()).showedLockIn == partition.view()) {
+        if (!needsNoNewView(partition)
+                || partition.viewVotes().of(partition.leader()).showedLockIn == partition.view()) {
             showLockOnce(partition);
         }
     }
@@ -205,7 +207,9 @@ final class ViewChanges {
     }
 
     private void startUnaided(Partition partition) {
-        if (partition.awaitsBase() && headCoversAQuorum(partition) && (!partition.isLeader() || needsNoNewView(partition))) {
+        if (partition.awaitsBase()
+                && headCoversAQuorum(partition)
+                && (!partition.isLeader() || needsNoNewView(partition))) {
             partition.startFromHead();
         } else if (partition.isLeader()) {
             if (partition.viewVotes().othersThatLeftFor(partition.view(), seat.member()) + 1 >= seat.quorum()) {
@@ -220,7 +224,8 @@ final class ViewChanges {
      * certified head that is as high lies on one chain with it, and so extends it (P1, P2).
      */
     private boolean headCoversAQuorum(Partition partition) {
-        int covered = partition.viewVotes().othersLockedUpTo(partition.certifiedHeight(), partition.view(), seat.member());
+        int covered =
+                partition.viewVotes().othersLockedUpTo(partition.certifiedHeight(), partition.view(), seat.member());
         // Its own lock needs no statement. Its view reaches the disk before any vote or proposal leaves.
         covered += isLockHeightSound(partition) && !partition.isLockedAboveItsHead() ? 1 : 0;
         return covered >= seat.quorum() && partition.hasCertifiedRecoveryBase();

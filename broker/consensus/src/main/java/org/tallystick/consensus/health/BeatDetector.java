@@ -52,8 +52,9 @@ final class BeatDetector {
             peer.gaps.age(elapsedMicros);
             peer.gaps.add(Math.min(overdueMicros(peer, quorumHeardAt), Timings.MAX_DISTANCE_MICROS));
         }
-        // Where more than f peers have lately paused, pauses are usual, and no other leader would do better.
-        long allowedMicros = Math.max(Timings.MISSED_MICROS, 2 * usual.ofMoreThanF(peer -> peer.gaps.micros()));
+        // Where more than f peers have lately paused, or are short of CPU or disk, no other leader would do better.
+        long usualMicros = Math.max(2 * usual.ofMoreThanF(peer -> peer.gaps.micros()), usual.expectedMicros());
+        long allowedMicros = Math.max(Timings.MISSED_MICROS, usualMicros);
         long before = missed;
         missed = 0;
         for (Peer peer : usual.others()) {

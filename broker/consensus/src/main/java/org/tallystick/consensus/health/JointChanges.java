@@ -21,7 +21,10 @@ public final class JointChanges {
     private final long[] toldAt;
     private final Relapses[] returns;
 
+    // One bit for each member. The last look found partitions that those of the second lead.
     private long givenUp;
+    private long leadersLeft;
+
     private long nextLookAt = Clock.NEVER;
 
     public JointChanges(Environment env, Core core, Peers peers, Pacemaker pacemaker) {
@@ -45,6 +48,7 @@ public final class JointChanges {
         givenUp = peers.givenUp();
         if (newlyGivenUp != 0 || env.now() >= nextLookAt) {
             boolean isBusy = askForAll();
+            note(newlyGivenUp & leadersLeft);
             nextLookAt = env.now() + (isBusy ? env.tuning().heartbeatMicros() : Timings.RETURN_STEP_MICROS);
         }
         tellThoseWhoReturn();
@@ -53,10 +57,12 @@ public final class JointChanges {
     /** Returns false if no partition needs a change. */
     private boolean askForAll() {
         boolean isBusy = false;
+        leadersLeft = 0;
         for (Partition partition : core.partitions().all()) {
             if ((givenUp >> partition.leader() & 1) != 0) {
                 if (partition.maySpeak() && pacemaker.leavesAtOnce(partition)) {
                     pacemaker.leaveJointly(partition);
+                    leadersLeft |= 1L << partition.leader();
                     isBusy = true;
                 }
             } else if (partition.needsRenewal() && core.needsNoNewView(partition)) {
@@ -65,6 +71,21 @@ public final class JointChanges {
             }
         }
         return isBusy;
+    }
+
+    private void note(long members) {
+        for (Peer peer : peers.others()) {
+            if ((members >> peer.member & 1) != 0) {
+                String reason = peers.isShunned(peer.member)
+                        ? "too many members accuse it"
+                        : peer.saysFit
+                                ? "it has been silent for " + env.since(peer.heardAt) / 1000 + " ms"
+                                : "it says that it cannot lead";
+                env.effects()
+                        .note("This node asks others to take over the partitions of "
+                                + core.epochs().roster().memberName(peer.member) + ": " + reason + ".");
+            }
+        }
     }
 
     /** Catching up shows a member the views that have a certificate. Of the others it would learn only once work waited there. */

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.health;
 
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.tallystick.consensus.core.Core;

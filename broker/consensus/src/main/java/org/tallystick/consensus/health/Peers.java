@@ -280,7 +280,8 @@ public final class Peers {
     long givenUp() {
         long givenUp = 0;
         for (Peer peer : others) {
-            boolean isPlain = isMissedByAQuorum(peer) || isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
+            boolean isPlain =
+                    isMissedByAQuorum(peer) || isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
             givenUp |= isPlain ? 1L << peer.member : 0;
         }
         return givenUp & unfit;

@@ -1,6 +1,5 @@
 package org.tallystick.faults.lies;
 
-import org.tallystick.ledger.roster.LeaderSchedule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,6 +18,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** A new leader's lies about what its view inherits. */
 final class NewViewLies extends LieFamily {
@@ -31,7 +31,8 @@ final class NewViewLies extends LieFamily {
         }
     }
 
-    private static final Comparator<Leaf> BY_RANK = Comparator.comparingLong(Leaf::view).thenComparingLong(Leaf::height);
+    private static final Comparator<Leaf> BY_RANK =
+            Comparator.comparingLong(Leaf::view).thenComparingLong(Leaf::height);
 
     private static final List<Lie> NEEDING_A_START = List.of(
             Lie.TWO_STARTS_FOR_ONE_VIEW,

@@ -1,0 +1,15 @@
+# A detector on the voting beat
+
+**Problem.** A frozen leader was noticed by its missing heartbeats, after 0.24 s when calm and up to 1 s under load. Yet under load every peer sends an envelope every few milliseconds.
+
+**Choice.** A peer owes a word once this node has sent an envelope, and is missed 80 ms later, by the clock of the rest of a quorum. A node that has nothing to sign answers with a heartbeat after 20 ms.
+All ask for new views once q members report it missing.
+
+- *A beat every 20 ms, always,* was the plan. It would wake an idle exchange five times as often. Answering only envelopes costs an idle exchange nothing, and a lone message one heartbeat a node.
+- *Any peer's envelope as the question* would let a liar send one to all but its victim, who would then be missed by every honest member. This node's own envelopes go to all.
+- *f + 1 reports* would let two liars turn one lost packet into the fall of an honest leader.
+
+**What it broke.** A beat often follows a sync at once, when a node's strain is at its lowest, so a lone leader on slow disks was accused. A heartbeat out of turn now never lowers the strain.
+A pause of 150 ms used to cost a leader nothing, and now costs it its partitions for 15 s.
+
+FIGURES

@@ -1,0 +1,29 @@
+# The joint view change
+
+**Problem.** A leader of 857 partitions that froze cost each node about 33 microseconds for each, and the group 11.8 MB, of which five sixths were `NewView`s. So idle partitions stayed with a dead leader,
+each one's next message paid for its own view change, and a restart renewed every view only when its first slice came. Four controls existed only to spread that cost out.
+
+**The design that was planned.** The 84 orders of leaders would each get a least view, with one ask, one journal record and one statement that leaves out every certified lock.
+A prototype of that, which journalled nothing, took 2 ms a node at any size. It needs a new rule on every PREPARE: a replica prepares only its last commit, or what extends it.
+It also makes a second kind of view, which amnesia, the limit on asks, recoveries, new partitions and every partition that has once changed view alone would each have had to meet. It was not built.
+
+**The choice.** The saving comes from leaving out the `NewView`, and not from leaving out the partitions. So each replica states one number for each partition, the height of its lock, and whoever has certified as high as q
+of those starts from its own head. That is the base that the old proof already allows. Views, asks, journal records, the limit on asks and the echoes stay exactly as they were, and the hot path has no new check.
+The simulator's strictest invariant, that no honest replica ever prepares against f + 1 honest COMMITs, holds unchanged. With the planned design it would have had to be weakened to quorums.
+The price is that the cost still grows with the partitions.
+
+FIGURES
+
+**What the model says.** With `HEAD_START` it is safe in all 7.7 million states of three views, one height and a lost disk, in any order. Each of three weaker rules forks the log.
+The model has no changes of keys and no recoveries. There the short way is closed instead: no height is stated before the rekey checkpoint, and nobody starts from a head below a recovery's base. The seeds mix it with both.
+
+**What liars can do.** They can state their heights to the leader alone, so that it starts from its head and nobody can follow. So after f + 1 failed leaders a leader always gathers locks.
+A lying leader can leave a lock in each of its partitions, or ask for the locks in each, which brings back the old cost for those. `ViewChangeQueue` stays for that.
+
+**What went.** `Evictions`, the scan for a newly unfit leader in `Pacemaker`, the 3 s for each partition's first work after a restart, and the rates at which partitions were handed back and handed over.
+
+**Wrong guesses.**
+
+- That a follower could simply wait for the leader's word. There is none, so a member that was away never heard of the views of idle partitions. Its peers now repeat their heights when it returns, and when it asks.
+- That the tests of view changes would fail if they no longer tested anything. Several only delayed or counted `NewView`s, and passed with none. They now force the long way, or count both.
+  The lying leaders likewise had no `NewView` to lie about, and now ask for the locks.
