@@ -27,7 +27,7 @@ Only the governance log's case was run.
 ## A distant expiry in a bar
 
 `EndedIds` keeps one latest expiry for all its credentials. So a thief's far-dated ID bars the default IDs of every credential in the same set for good, and `barred` merges all of a member's lost sets. Another member's IDs can do no such harm.
-To bar by the life of an hour would let the thief's slices be logged twice. An expiry for each listed credential would mend it up to 16, but changes the checkpoint and both verifiers. It is listed as NEW-CORE-100.
+To bar by the life of an hour would let the thief's slices be logged twice. An expiry for each listed credential would mend it up to 16, but changes the checkpoint and both verifiers. It was listed as NEW-CORE-100, and has [since been fixed](bugs/bug-new-core-100.md).
 
 ## The changed tests
 

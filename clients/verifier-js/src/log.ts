@@ -196,9 +196,18 @@ function readSnapshot(reader: Reader) {
 }
 
 function readEndedIds(reader: Reader): void {
-  reader.u64(); // the last expiry
+  const lastMinute = (reader.u64() + 59_999n) / 60_000n;
+  const sharedMinute = Math.min(Number(lastMinute), 2 ** 31 - 1);
   reader.u64(); // the number of instances
-  reader.list(0, MOST_LISTED_CREDENTIALS, () => reader.u32());
+  const form = reader.u16();
+  const count = reader.u16();
+  must(count <= MOST_LISTED_CREDENTIALS, "a checkpoint lists too many credentials");
+  const minutes = reader.times(count, () => {
+    reader.u32(); // the credential
+    return form === 1 ? reader.u32() : sharedMinute;
+  });
+  const isShared = minutes.every((minute) => minute === sharedMinute);
+  must(form === (isShared ? 0 : 1), "a checkpoint's set of credentials has the wrong form");
   const filter = reader.bytes();
   must(filter.length <= 64 && filter.at(-1) !== 0, "a checkpoint's filter is too long, or ends in a zero");
 }

@@ -127,12 +127,17 @@ export class ForgedLog {
     const leastAge = (bytes: bigint, millis: bigint) => concat(u64(2n ** 61n + bytes), u64(millis));
     const rows = (length: number) => new Uint8Array(length).fill(5);
     const noIds = new Uint8Array(24);
+    // One credential, in a set whose last expiry lies in minute 2.
+    const oneId = (form: number, ...minute: number[]) =>
+      concat(u64(60_001n), u64(0n), u16(form), u16(1), u32(7), ...minute.map(u32), u32(0));
+    const barred = () =>
+      flaws.either("barred credentials", oneId(1, 1), oneId(0), oneId(1, 2), oneId(1, 2 ** 31), oneId(2), oneId(2, 1));
     const removal = concat(
       u64(flaws.u64("expiry of removed rows", 1n)),
       u64(flaws.u64("noted time", 2n)),
       sized(flaws.either("removed rows", rows(1), rows(0), new Uint8Array([5, 0]), rows(32_768), rows(32_769))),
       u32(1),
-      concat(u8(0), u32(1), new Uint8Array(40), noIds, noIds), // one member's ended rows, with one ending
+      concat(u8(0), u32(1), new Uint8Array(40), noIds, barred()), // one member's ended rows, with one ending
     );
     const checkpoint = concat(
       snapshot("here"),

@@ -1,5 +1,7 @@
 package org.tallystick.ledger.audit;
 
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -8,11 +10,10 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
 
 /** Checks one partition's log, range after range, with every signature. Its complaints say where. */
@@ -66,18 +67,13 @@ public final class ChainAudit {
             before = batch.head();
         }
         boolean isConclusive = verifyCertificate(verifier, range);
-        for (Batch batch : range.batches()) {
-            for (Slice slice : batch.slices()) {
-                // An app can log a bad signature under good tags, but no honest replica lets a bad credential in.
-                Credential credential = slice.authorship().credential(slice.header());
-                if (!credential.wasValidIn(batch.header().epoch(), verifier.roster(), requests)) {
-                    throw new InvalidProofException(
-                            placeOf(batch.header())
-                                    + " holds a record of an app whose credential is not from the member that then held its seat");
-                }
-                unsigned +=
-                        isSigned(slice, verifier.roster()) ? 0 : slice.header().count();
+        for (Authored slice : authorsIn(range, verifier.roster())) {
+            // An app can log a bad signature under good tags, but no honest replica lets a bad credential in.
+            if (!slice.hasCredential) {
+                throw new InvalidProofException(placeOf(slice.batch.header())
+                        + " holds a record of an app whose credential is not from the member that then held its seat");
             }
+            unsigned += slice.unsignedRecords;
         }
         head = range.last().head();
         extent = new Extent(first, head, unsigned, isConclusive);
@@ -99,13 +95,30 @@ public final class ChainAudit {
         }
     }
 
-    private boolean isSigned(Slice slice, Roster roster) {
-        AppId app = slice.header().publisher().app();
+    /** What was found of one slice. */
+    private record Authored(Batch batch, boolean hasCredential, int unsignedRecords) {}
+
+    /** In the log's order. These checks are nearly all of an audit's work, so they run on all cores. */
+    private List<Authored> authorsIn(CertifiedRange range, Roster roster) {
+        List<Map.Entry<Batch, Slice>> slices = range.batches().stream()
+                .flatMap(batch -> batch.slices().stream().map(slice -> Map.entry(batch, slice)))
+                .toList();
+        return slices.parallelStream()
+                .map(one -> examine(one.getKey(), one.getValue(), roster))
+                .toList();
+    }
+
+    private Authored examine(Batch batch, Slice slice, Roster roster) {
+        SliceHeader header = slice.header();
         Authorship authorship = slice.authorship();
-        return requests.verifies(
-                app.keys().signing(),
-                authorship.signedMessage(roster.exchange(), slice.header()),
+        if (!authorship.credential(header).wasValidIn(batch.epoch(), roster, requests)) {
+            return new Authored(batch, false, slice.count());
+        }
+        boolean isSigned = requests.verifies(
+                slice.publisher().app().keys().signing(),
+                authorship.signedMessage(roster.exchange(), header),
                 authorship.signature());
+        return new Authored(batch, true, isSigned ? 0 : slice.count());
     }
 
     private static @Nullable String breakBetween(ChainHead before, BatchHeader next) {

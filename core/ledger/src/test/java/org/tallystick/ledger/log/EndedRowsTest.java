@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 
 /** Two governance logs have other batches at height 5. */
@@ -56,7 +58,7 @@ class EndedRowsTest {
         var shuffled = new ArrayList<>(keys);
         Collections.shuffle(shuffled, random);
         assertThat(all).isEqualTo(lose(shuffled));
-        assertThat(all.encode().length).isLessThanOrEqualTo(157);
+        assertThat(all.encode().length).isLessThanOrEqualTo(221);
     }
 
     @Test
@@ -119,9 +121,36 @@ class EndedRowsTest {
 
     /** One lost decision retired a named ID of the desk, and another revoked a thief. The next removal merges their sets. */
     @Test
-    @KnownBug("NEW-CORE-100")
     void aThiefsDistantExpiryBarsNoDefaultIdOfAnotherCredential() {
         assertThat(barsTheDesksDefaultIdIfAThiefsExpiresAt(1L << 61)).isFalse();
+    }
+
+    @Test
+    void eachListedCredentialIsBarredUpToTheMinuteOfItsOwnLastExpiry() {
+        var keys = new ArrayList<RowKey>();
+        IntStream.range(0, EndedIds.MOST_LISTED - 1).forEach(minute -> keys.add(key(60_000L * minute + 2)));
+        keys.add(key(1L << 61));
+        EndedRows all = ByteReader.decode(lose(keys).encode(), EndedRows::read);
+
+        assertThat(keys).allMatch(key -> all.bars(key, AFTER));
+        assertThat(keys)
+                .noneMatch(key -> all.bars(new RowKey(key.name(), key.signer(), key.ending() + 60_000, 0, 0), AFTER));
+        Collections.shuffle(keys, random);
+        assertThat(all).isEqualTo(lose(keys));
+        assertThat(all.encode()).hasSize(221);
+    }
+
+    @Test
+    void aSetOfLevelOneKeepsItsBytesAndItsSharedExpiry() {
+        byte[] bytes =
+                new ByteWriter().i64(500_000).i64(0).u32(2).u32(1).u32(2).u32(0).toArray();
+        EndedIds ids = ByteReader.decode(bytes, EndedIds::read);
+
+        assertThat(ids.encode()).isEqualTo(bytes);
+        assertThat(ids.covers(new RowKey(1, 0, 500_000, 0, 0))).isTrue();
+        assertThat(ids.and(EndedIds.of(key(1L << 61))).covers(new RowKey(2, 0, 500_000, 0, 0)))
+                .isTrue();
+        assertThat(ids.covers(new RowKey(1, 0, 500_001, 0, 0))).isFalse();
     }
 
     @Test
