@@ -68,7 +68,7 @@ public final class CertifiedLog {
     static final int MEMBERS = 7;
 
     public final Roster roster;
-    public final Catalog catalog;
+    public Catalog catalog;
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final List<SigningKey> authorities = new ArrayList<>();
@@ -81,6 +81,11 @@ public final class CertifiedLog {
 
     private Roster signersRoster;
     private long view;
+
+    /** What the governance log's checkpoints state. */
+    public int statedRecovery;
+
+    public boolean namesGovernanceHeights;
 
     Runnable onRecovery = () -> {};
 
@@ -103,6 +108,10 @@ public final class CertifiedLog {
         PrivateKeys keys = PrivateKeys.generate(random);
         var app = new AppId(0, name, keys.publicKeys());
         return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
+    }
+
+    public SigningKey authority(int member) {
+        return authorities.get(member);
     }
 
     /** From now on, and in all that is logged already, the certificates are signed with the keys of that roster. */
@@ -157,6 +166,14 @@ public final class CertifiedLog {
                 5));
         view = LeaderSchedule.firstViewOf(recovery(), MEMBERS);
         onRecovery.run();
+    }
+
+    /** A recovery loses the end of the governance log, and the nodes replay the rest. */
+    public void loseGovernanceAbove(int keptHeight) {
+        recover(Catalog.GOVERNANCE_PARTITION, keptHeight);
+        catalog = new Catalog(roster);
+        of(Catalog.GOVERNANCE_PARTITION).forEach(range -> catalog.apply(range.first()));
+        statedRecovery = recovery();
     }
 
     public void changeView() {
@@ -241,7 +258,7 @@ public final class CertifiedLog {
                         0,
                         timeMillis,
                         height,
-                        catalog.placements().stateIn(bare, height)),
+                        catalog.placements().stateIn(bare, height).afterRecovery(statedRecovery)),
                 roster.group(0).quorum());
         of(log).add(range);
         catalog.apply(range.first());
@@ -260,7 +277,15 @@ public final class CertifiedLog {
 
     private CertifiedRange certify(List<Slice> slices, long timeMillis, int signers) {
         int partition = slices.get(0).header().partition();
-        return certify(Batch.after(headAt(partition, of(partition).size()), 0, 0, timeMillis, 0, slices), signers);
+        return certify(
+                Batch.after(
+                        headAt(partition, of(partition).size()),
+                        0,
+                        0,
+                        timeMillis,
+                        namesGovernanceHeights ? catalog.head().height() : 0,
+                        slices),
+                signers);
     }
 
     public ChainHead headAt(int partition, long height) {

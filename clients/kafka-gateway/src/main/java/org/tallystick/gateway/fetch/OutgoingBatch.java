@@ -55,11 +55,11 @@ final class OutgoingBatch {
         }
         // Not through the message, which would keep what it has unpacked.
         try {
-            return add(Content.decode(message.record()), verified, message.timeMillis());
+            return add(message.decode(), verified, message.timeMillis());
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
             marked.add(new RecordHeader(VerifiedHeaders.UNDECODABLE, (byte[]) null));
-            return add(new Content(null, message.record(), List.of(), null), marked, message.timeMillis());
+            return add(new Content(null, message.plainRecord(), List.of(), null), marked, message.timeMillis());
         }
     }
 

@@ -173,6 +173,8 @@ class ArchitectureTest {
                         "IdentityClaim",
                         "RosterSignature",
                         "MotionVote",
+                        "KeyAnnouncement",
+                        "KeyGrant",
                         "NodeReport",
                         "ApprovedRecovery$Approval");
     }

@@ -8,7 +8,7 @@ import org.tallystick.ledger.governance.Topic;
 
 /** One partition that a subscriber reads: its cursor, and the state of its subscription. */
 final class Assignment {
-    static final int CONFIRMED = Integer.MAX_VALUE;
+    static final long NO_OFFSET = -1;
 
     final Topic topic;
     final Cursor cursor;
@@ -19,6 +19,12 @@ final class Assignment {
 
     boolean isPaused;
 
+    /** Whether it is paused until the key of its next message is found or ruled out. */
+    boolean isSetAside;
+
+    /** That of the message for which the assignment before it was set aside. */
+    long settledOffset = NO_OFFSET;
+
     /** Whether it has been replaced or dropped. */
     boolean isRetired;
 
@@ -27,8 +33,8 @@ final class Assignment {
     /** Whether its topic is from an unconfirmed governance log. All that it delivers meanwhile is marked. */
     boolean isTopicUnconfirmed;
 
-    /** The roster's epoch when the cursor last moved, if it did so on a proof that no quorum confirmed. */
-    int unconfirmedInEpoch = CONFIRMED;
+    UnconfirmedReads unconfirmed = new UnconfirmedReads();
+
     /** Whether it has ended with an error. */
     boolean isStopped;
 
