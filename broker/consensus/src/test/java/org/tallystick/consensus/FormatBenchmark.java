@@ -73,6 +73,11 @@ final class FormatBenchmark {
 
         byte[] record = new byte[recordBytes];
         time("hash a record", 1, _ -> Records.hashOf(record).a());
+        byte[] several = Records.of(Collections.nCopies(32, record)).encode();
+        time(
+                "read 32 records, each",
+                32,
+                _ -> ByteReader.decode(several, Records::read).count());
         Digest leaf = Records.hashOf(record);
         MerklePath path = new MerkleTree(Collections.nCopies(64, leaf)).path(21);
         time("hash a tree's node", 6, _ -> path.rootFrom(leaf).a());
@@ -97,9 +102,10 @@ final class FormatBenchmark {
 
     private Proposal.Entry entry(int partition, int recordBytes) {
         // A few publishers are far busier than the rest.
-        Credential app = apps.get((int) Math.pow(PUBLISHERS, random.nextDouble()));
+        int publisher = (int) Math.pow(PUBLISHERS, random.nextDouble());
+        Credential app = apps.get(publisher);
         var records = Records.of(List.of(new byte[recordBytes / 2 + random.nextInt(recordBytes)]));
-        var header = new SliceHeader(new PublisherId(app.app(), 0), partition, 0, 0, 1, records.root());
+        var header = new SliceHeader(new PublisherId(app.app(), publisher), partition, 0, 0, 1, records.root());
         var unchecked =
                 new Authorship(MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]), app.issuerSignature());
         Submission submission = group.tagged(new Slice(header, unchecked, records));
@@ -122,11 +128,11 @@ final class FormatBenchmark {
         }
     }
 
-    /** Reports the best pass of a second's worth. */
+    /** Reports the best pass of two seconds' worth. */
     private void time(String what, int unitsPerStep, IntToLongFunction step) {
         long leastNanos = Long.MAX_VALUE;
         long leastBytes = Long.MAX_VALUE;
-        for (long end = THREADS.getCurrentThreadCpuTime() + 1_000_000_000; THREADS.getCurrentThreadCpuTime() < end; ) {
+        for (long end = THREADS.getCurrentThreadCpuTime() + 2_000_000_000; THREADS.getCurrentThreadCpuTime() < end; ) {
             long startBytes = THREADS.getCurrentThreadAllocatedBytes();
             long startNanos = THREADS.getCurrentThreadCpuTime();
             for (int i = 0; i < PROPOSALS; i++) {
@@ -136,6 +142,6 @@ final class FormatBenchmark {
             leastBytes = Math.min(leastBytes, THREADS.getCurrentThreadAllocatedBytes() - startBytes);
         }
         int units = PROPOSALS * unitsPerStep;
-        System.out.printf("%-20s %6d ns %5d bytes allocated%n", what, leastNanos / units, leastBytes / units);
+        System.out.printf("%-22s %6d ns %5d bytes allocated%n", what, leastNanos / units, leastBytes / units);
     }
 }

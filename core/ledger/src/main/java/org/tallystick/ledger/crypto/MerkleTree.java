@@ -33,6 +33,12 @@ public final class MerkleTree {
             sha.hashInto(Sha256.Domain.TREE_LEAF, leaf, from, length, nodes, added++ * Digest.BYTES);
         }
 
+        /** Quicker than adding one and then the other. */
+        public void addTwo(byte[] leaves, int from, int length, int nextFrom, int nextLength) {
+            sha.hashTwoLeaves(leaves, from, length, nextFrom, nextLength, nodes, added * Digest.BYTES);
+            added += 2;
+        }
+
         public void addHash(Digest leafHash) {
             leafHash.copyTo(nodes, added++ * Digest.BYTES);
         }

@@ -178,7 +178,10 @@ public final class Batch implements Encodable, BatchOutline {
         }
 
         static Contents of(Checkpoint checkpoint) {
-            return new Contents(List.of(), checkpoint, 0, checkpoint.encode().length, checkpoint.hash(), null);
+            // As Checkpoint.hash, but encoding it once for both its size and its hash.
+            Sha256 sha = Sha256.local();
+            int sizeBytes = sha.start(Sha256.Domain.CHECKPOINT).put(checkpoint).size() - 1;
+            return new Contents(List.of(), checkpoint, 0, sizeBytes, sha.finish(), null);
         }
     }
 

@@ -63,8 +63,14 @@ public final class Records implements Encodable {
         var tree = new MerkleTree.Builder(count);
         for (int at = from; at < bytes.length; ) {
             int length = BigEndian.getInt(bytes, at);
-            tree.add(bytes, at + 4, length);
-            at += 4 + length;
+            int nextAt = at + 4 + length;
+            if (nextAt == bytes.length) {
+                tree.add(bytes, at + 4, length);
+                break;
+            }
+            int nextLength = BigEndian.getInt(bytes, nextAt);
+            tree.addTwo(bytes, at + 4, length, nextAt + 4, nextLength);
+            at = nextAt + 4 + nextLength;
         }
         return tree.build();
     }

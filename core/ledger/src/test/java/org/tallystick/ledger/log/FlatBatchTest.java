@@ -57,6 +57,16 @@ class FlatBatchTest {
     }
 
     @Test
+    void recordsThatAreHashedByTurnsHaveTheHashesThatEachHasAlone() {
+        for (int length = 0; length < 400; length++) {
+            List<byte[]> records =
+                    List.of(bytes(length), bytes(random.nextInt(400)), bytes(400), bytes(length), bytes(7));
+            assertThat(Records.of(records).hashes())
+                    .isEqualTo(records.stream().map(Records::hashOf).toList());
+        }
+    }
+
+    @Test
     void aBatchThatWasReadOwnsItsBytesAndKeepsItsHeader() {
         List<byte[]> records = List.of(bytes(10), bytes(20));
         var slice = new Slice(headerOf(records), authorship, Records.of(records));
