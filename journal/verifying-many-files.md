@@ -11,3 +11,12 @@ These are single runs over a folder of 30,000 receipts from one `tally publish` 
 | The optimizing compiler for `verify`, `audit` and `export` | 2 | 4.2 | 6.5 |
 
 The cache is static. An entry is the hash of a key, a message and a signature that passed, so sharing it can change no verdict, and the public methods of `Receipt` gain without a further parameter.
+
+## An export on all cores
+
+An export was checked on one thread, and nearly all of that is its publishers' signatures. `ChainAudit` now checks those of a range side by side, and reads the results in the log's order, so its complaints are the same.
+An export of 60,000 messages, each with its own signature, took 4.2 s before and 2.3 s after, in single runs on 20 busy cores. Its CPU time rose from 5.3 to 7.5 s. What is left is the JVM's start and the reading thread's hashes.
+`tally audit` uses the same class.
+
+A folder of 20,000 receipts that share no publisher's signature took 2.2 to 2.5 s, and 16 to 19 s of CPU. Of that the compiler took 38% and signatures 7%. Most of the rest was code that the compiler had yet to reach,
+so it was left alone.
