@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import org.tallystick.ledger.wire.ProofFrame;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,7 +84,7 @@ final class RawLink implements ConnectionHandler, AutoCloseable {
 
     @Override
     public void onFrame(Connection from, ByteBuffer payload) {
-        answers.add(ByteReader.decode(payload, ToClient::read));
+        answers.addAll(ByteReader.decode(payload, ProofFrame::messagesOf));
     }
 
     @Override

@@ -14,6 +14,8 @@ final class Acknowledgements {
     /** How many of those publishers' hashes end in each way. It rules out most slices at one glance. */
     private final int[] countsByHash = new int[1 << 14];
 
+    final RecentSlices recent = new RecentSlices();
+
     private final ServingCounters servingCounters;
 
     Acknowledgements(ServingCounters servingCounters) {
@@ -55,8 +57,9 @@ final class Acknowledgements {
             for (int slice = 0; slice < slices.size(); slice++) {
                 List<Session> waiting = sessions.get(slices.get(slice).header().publisher());
                 if (waiting != null) {
-                    var reply = new Reply(ToClient.Logged.of(announcement.range(), batch, slice));
-                    waiting.forEach(session -> session.send(reply));
+                    var logged = ToClient.Logged.of(announcement.range(), batch, slice);
+                    waiting.forEach(session -> session.acknowledge(logged));
+                    recent.add(logged.proof());
                     servingCounters.slicesAcknowledged.increment();
                 }
             }

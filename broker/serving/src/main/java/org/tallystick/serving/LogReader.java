@@ -163,18 +163,22 @@ final class LogReader {
         return latestSlice(partition, publisher).map(ToClient.class::cast).or(() -> sliceTrimmed(partition, publisher));
     }
 
-    /** What the log holds under the slice's first sequence number, if anything, and then the publisher's latest. */
-    List<ToClient> whatPassed(SliceHeader passed) {
+    /**
+     * What the log holds under the slice's first sequence number, if anything, and then the publisher's latest.
+     *
+     * @param likelyHeight where to look first, or {@link RecentSlices#UNKNOWN}
+     */
+    List<ToClient> whatPassed(SliceHeader passed, long likelyHeight) {
         int partition = passed.partition();
         PublisherId publisher = passed.publisher();
         long sequence = passed.firstSequence();
-        Optional<ToClient.Logged> holder = history.heightOfSequence(partition, publisher, sequence)
-                .flatMap(height -> lastMatch(
-                        partition,
-                        height,
-                        slice -> slice.publisher().sharesRowWith(publisher) && slice.firstSequence() <= sequence));
+        Optional<ToClient.Logged> holder = holderAt(likelyHeight, passed)
+                .or(() -> history.heightOfSequence(partition, publisher, sequence)
+                        .flatMap(height -> lastMatch(
+                                partition,
+                                height,
+                                slice -> slice.publisher().sharesRowWith(publisher) && slice.firstSequence() <= sequence)));
         Optional<ToClient.Logged> latest = latestSlice(partition, publisher);
-
         var found = new ArrayList<ToClient>(2);
         holder.ifPresentOrElse(
                 found::add,
@@ -186,6 +190,17 @@ final class LogReader {
                         || !holder.get().proof().header().equals(slice.proof().header()))
                 .ifPresent(found::add);
         return found;
+    }
+
+    private Optional<ToClient.Logged> holderAt(long height, SliceHeader passed) {
+        return height == RecentSlices.UNKNOWN
+                ? Optional.empty()
+                : history.readBatch(passed.partition(), height)
+                        .flatMap(stored -> lastMatchIn(
+                                stored,
+                                slice -> slice.publisher().equals(passed.publisher())
+                                        && slice.firstSequence() <= passed.firstSequence()
+                                        && passed.firstSequence() < slice.nextSequence()));
     }
 
     private Optional<ToClient.Logged> latestSlice(int partition, PublisherId publisher) {
@@ -231,21 +246,24 @@ final class LogReader {
 
     /** Empty if the batch has just been trimmed. */
     private Optional<ToClient.Logged> lastMatch(int partition, long height, Predicate<SliceHeader> isWanted) {
-        CertifiedBatch stored = history.readBatch(partition, height).orElse(null);
-        if (stored == null && height <= history.startHeight(partition)) {
+        Optional<CertifiedBatch> stored = history.readBatch(partition, height);
+        if (stored.isEmpty() && height <= history.startHeight(partition)) {
             return Optional.empty();
         }
-        if (stored != null) {
-            List<Slice> slices = stored.batch().slices();
-            for (int index = slices.size() - 1; index >= 0; index--) {
-                if (isWanted.test(slices.get(index).header())) {
-                    SliceProof proof = SliceProof.of(stored.batch(), anchors.addTo(stored.proof()), index);
-                    return Optional.of(new ToClient.Logged(
-                            proof, slices.get(index).records().hashes()));
-                }
+        return Optional.of(stored.flatMap(batch -> lastMatchIn(batch, isWanted))
+                .orElseThrow(() -> damage(partition, height, "lacks a slice that the index places there")));
+    }
+
+    private Optional<ToClient.Logged> lastMatchIn(CertifiedBatch stored, Predicate<SliceHeader> isWanted) {
+        List<Slice> slices = stored.batch().slices();
+        for (int index = slices.size() - 1; index >= 0; index--) {
+            if (isWanted.test(slices.get(index).header())) {
+                SliceProof proof = SliceProof.of(stored.batch(), anchors.addTo(stored.proof()), index);
+                return Optional.of(
+                        new ToClient.Logged(proof, slices.get(index).records().hashes()));
             }
         }
-        throw damage(partition, height, "lacks a slice that the index places there");
+        return Optional.empty();
     }
 
     private CertifiedCheckpoint trimCovering(int partition, long height) {

@@ -11,7 +11,7 @@ public final class NodeDurations {
      */
     public static final long TURN_MICROS = 1_000;
 
-    /** How long deliveries gather once a shard writes more often than its budget allows. The next beat of votes is this far off. */
+    /** The least gap between a subscriber's writes, once a shard writes more often than its budget allows. Waves are further apart. */
     static final long MIN_GATHER_MICROS = 3_000;
 
     /** The queue that a flood may put in front of everyone else. It is about three beats of votes, which chance alone can cost. */

@@ -149,9 +149,10 @@ final class PublishHandler {
      * latest slice follows, to prove how far the log has come and which session owns it.
      */
     void onPassed(SliceHeader slice) {
+        long likelyHeight = shard.acknowledgements.recent.heightOf(slice);
         session.reads.lookUp(
                 slice.partition(),
-                (log, _) -> log.whatPassed(slice),
+                (log, _) -> log.whatPassed(slice, likelyHeight),
                 found -> {
                     if (found.isEmpty()) {
                         refuse(slice, Refusal.UNAVAILABLE);
@@ -175,7 +176,7 @@ final class PublishHandler {
             // It may have been logged in time. With its row gone, only the stored log still knows.
             session.reads.lookUp(
                     slice.partition(),
-                    (log, _) -> log.whatPassed(slice),
+                    (log, _) -> log.whatPassed(slice, RecentSlices.UNKNOWN),
                     found -> found.forEach(proof -> show(slice, proof)),
                     _ -> {});
         }

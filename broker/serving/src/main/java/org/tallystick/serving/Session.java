@@ -1,5 +1,7 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.wire.ProofFrame;
+import org.tallystick.ledger.crypto.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,11 @@ import org.tallystick.ledger.wire.ToNode;
  */
 public final class Session {
     private static final int FRAME_OVERHEAD_BYTES = 128;
-    /** Deliveries are written at once when this much has gathered, because a larger write saves nothing more. */
-    private static final int MAX_GATHERED_BYTES = 64 * Limits.KIB;
+    /** A larger frame would save little more, and the client could not begin on it as soon. */
+    private static final int MAX_GATHERED_BYTES = 32 * Limits.KIB;
+
+    /** About what an acknowledgement takes besides its records' hashes. */
+    private static final int PROOF_BYTES = 1536;
 
     final Shard shard;
     final AppId app;
@@ -28,13 +33,15 @@ public final class Session {
     final SessionReads reads;
     final PublishHandler publishHandler;
     final Subscriptions subscriptions;
-    /** For {@link WriteCoalescer}: whether the session is in its queue, and since when. */
+    /** For {@link WriteCoalescer}: whether the session is in its queue, since when, and when it last wrote what had gathered. */
     boolean awaitsWrite;
 
     long awaitsWriteSinceMicros;
-    private final List<Reply> gathered = new ArrayList<>();
-    private final List<Runnable> afterGathered = new ArrayList<>(0);
+    long writtenAtMicros = Long.MIN_VALUE / 2;
+    private List<ToClient> gathered = List.of();
+    private @Nullable Runnable afterGathered;
     private int gatheredBytes;
+    private boolean hasGatheredAcknowledgement;
     private final QueryHandler queryHandler;
     private final String member;
     private long revokedAtHeight;
@@ -119,33 +126,57 @@ public final class Session {
         write(reply);
     }
 
-    /** Like {@link #send}, but it may wait for others, as {@link WriteCoalescer} decides. Only within a turn. */
-    void sendSoon(Reply reply) {
-        gathered.add(reply);
-        gatheredBytes += reply.sizeBytes();
-        if (gatheredBytes >= MAX_GATHERED_BYTES) {
-            sendGathered();
+    /** Like {@link #send}, but a small one may wait for others, as {@link WriteCoalescer} decides. Only within a turn. */
+    void sendSoon(Reply delivery) {
+        ToClient message = delivery.messages().getFirst();
+        if (delivery.isWorthSharing() || !ProofFrame.canHold(message)) {
+            send(delivery);
         } else {
+            gather(message, delivery.sizeBytes());
             shard.writeCoalescer.add(this);
         }
     }
 
-    void sendGathered() {
-        if (gatheredBytes > 0) {
-            for (int i = 0; i < gathered.size(); i++) {
-                write(gathered.get(i));
-            }
-            gathered.clear();
-            gatheredBytes = 0;
-            afterGathered.forEach(Runnable::run);
-            afterGathered.clear();
+    /** It leaves when the shard settles, with all else that the turn has for this client. */
+    void acknowledge(ToClient.Logged logged) {
+        if (ProofFrame.canHold(logged)) {
+            gather(logged, PROOF_BYTES + Digest.BYTES * logged.recordHashes().size());
+            hasGatheredAcknowledgement = true;
+            settleLater();
+        } else {
+            send(logged);
         }
     }
 
-    /** Runs the task once all that {@link #sendSoon} was given has been sent. */
+    private void gather(ToClient message, int bytes) {
+        if (gatheredBytes + bytes > MAX_GATHERED_BYTES) {
+            sendGathered();
+        }
+        if (gatheredBytes == 0) {
+            gathered = new ArrayList<>();
+        }
+        gathered.add(message);
+        gatheredBytes += bytes;
+    }
+
+    void sendGathered() {
+        if (gatheredBytes > 0) {
+            var frame = new Reply(new ProofFrame(gathered));
+            gathered = List.of();
+            gatheredBytes = 0;
+            hasGatheredAcknowledgement = false;
+            write(frame);
+            if (afterGathered != null) {
+                afterGathered.run();
+                afterGathered = null;
+            }
+        }
+    }
+
+    /** Runs the task once all that {@link #sendSoon} was given has been sent. It is for samples, so a later task replaces it. */
     void afterGathered(Runnable task) {
         if (gatheredBytes > 0) {
-            afterGathered.add(task);
+            afterGathered = task;
         } else {
             task.run();
         }
@@ -254,6 +285,9 @@ public final class Session {
 
     void settle() {
         subscriptions.catchUp();
+        if (hasGatheredAcknowledgement) {
+            sendGathered();
+        }
         isUnsettled = false;
         if (isOverrun) {
             drop("the client has stopped reading, and the node needs the memory");

@@ -4,10 +4,9 @@ import java.util.ArrayDeque;
 import org.tallystick.ledger.rate.TokenBucket;
 
 /**
- * Decides when a shard writes its live deliveries. A write costs both ends far more than the delivery in it. While a
- * shard writes little, each goes out at once. Beyond a budget of writes, subscribers queue for their turn and gather
- * deliveries meanwhile. How long one may wait grows with the exchange's own queues: then processors are short, and the
- * writes saved win back more time than the wait costs.
+ * Decides when a shard writes its live deliveries. A write costs both ends far more than the delivery in it. A wave of certificates is written
+ * at once. Only beyond a budget of writes does a subscriber gather deliveries: for a moment after its last write, and for longer while the
+ * exchange's own queues are long. Then processors are short, and the writes saved win back more time than the wait costs.
  */
 final class WriteCoalescer {
     /** The budget, which is a few percent of a core. */
@@ -42,17 +41,20 @@ final class WriteCoalescer {
             return;
         }
         long now = shard.nowMicros;
-
         long holdMicros = Math.min(
-                NodeDurations.MIN_GATHER_MICROS + shard.admission.queueMicros() / 3, NodeDurations.MAX_GATHER_MICROS);
-        for (Session next; (next = waiting.peek()) != null; waiting.remove()) {
-            if (!budget.trySpend(now) && next.awaitsWriteSinceMicros + holdMicros >= now + TICK_MICROS) {
+                (shard.admission.queueMicros() - NodeDurations.FLOOD_QUEUE_MICROS) / 3, NodeDurations.MAX_GATHER_MICROS);
+        for (int left = waiting.size(); left > 0; left--) {
+            Session next = waiting.remove();
+            long dueMicros = Math.max(
+                    next.writtenAtMicros + NodeDurations.MIN_GATHER_MICROS, next.awaitsWriteSinceMicros + holdMicros);
+            if (budget.trySpend(now) || dueMicros < now + TICK_MICROS) {
+                next.awaitsWrite = false;
+                next.writtenAtMicros = now;
+                next.sendGathered();
+            } else {
+                waiting.add(next);
                 setTick();
-                return;
             }
-
-            next.awaitsWrite = false;
-            next.sendGathered();
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.wire.ProofFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -104,7 +105,7 @@ final class FakeClient implements ClientLink {
 
     @Override
     public void flush() {
-        unflushed.forEach(reply -> inbox.add(ByteReader.decode(reply.bytes(), ToClient::read)));
+        unflushed.forEach(reply -> inbox.addAll(ByteReader.decode(reply.bytes(), ProofFrame::messagesOf)));
         writes += unflushed.isEmpty() ? 0 : 1;
         replies.addAll(unflushed);
         unflushed.clear();

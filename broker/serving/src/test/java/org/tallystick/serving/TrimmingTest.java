@@ -128,7 +128,7 @@ class TrimmingTest {
                 .extracting(ToClient.Trimmed::id)
                 .containsExactly(2L);
         assertThat(fetcher.replies)
-                .allMatch(reply -> Arrays.equals(reply.message().encode(), reply.bytes()));
+                .allMatch(reply -> Arrays.equals(reply.messages().getFirst().encode(), reply.bytes()));
     }
 
     @Test

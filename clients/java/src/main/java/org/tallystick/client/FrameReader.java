@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.wire.ProofFrame;
+import java.util.List;
 import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -128,13 +130,13 @@ final class FrameReader implements ConnectionHandler {
 
     private Consumer<Network.Receiver> decode(Connection connection, ByteBuffer payload, boolean checksAhead) {
         try {
-            ToClient message = ByteReader.decode(payload, ToClient::read);
-            CertifiedRange range = checksAhead ? rangeIn(message) : null;
+            List<ToClient> messages = ByteReader.decode(payload, ProofFrame::messagesOf);
+            CertifiedRange range = checksAhead ? rangeIn(messages.get(0)) : null;
             if (range != null) {
                 BatchHeader last = range.last().header();
                 new Verifier(roster.get(), proofs).verifyQuorum(last.group(), range.certificate(), last.epoch());
             }
-            return engine -> engine.onMessage(message);
+            return engine -> messages.forEach(engine::onMessage);
         } catch (MalformedException | InvalidProofException e) {
             if (e instanceof MalformedException problem && connection.excuses(problem)) {
                 return engine -> engine.onClosed(

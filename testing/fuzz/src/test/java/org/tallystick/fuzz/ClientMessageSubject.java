@@ -1,5 +1,8 @@
 package org.tallystick.fuzz;
 
+import org.tallystick.ledger.wire.ProofFrame;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +30,7 @@ final class ClientMessageSubject implements Subject {
     private static final int REQUEST = 0;
     private static final int ANSWER = 1;
     private static final int RECEIPT = 2;
+    private static final int FRAME = 3;
 
     private final Recording truth = Recording.HONEST;
     private final Roster roster = Recording.FOUNDERS.roster();
@@ -47,6 +51,10 @@ final class ClientMessageSubject implements Subject {
         Recording.samples(truth.requests).forEach(bytes -> seeds.add(Subject.choosing(REQUEST, bytes)));
         Recording.samples(answers).forEach(bytes -> seeds.add(Subject.choosing(ANSWER, bytes)));
         Recording.samples(truth.receipts).forEach(bytes -> seeds.add(Subject.choosing(RECEIPT, bytes)));
+        List<ToClient> proofs = answers.stream().filter(ProofFrame::canHold).toList();
+        for (int from = 0; from + 3 <= proofs.size(); from += 1 + proofs.size() / 8) {
+            seeds.add(Subject.choosing(FRAME, new ProofFrame(proofs.subList(from, from + 3)).encode()));
+        }
         return seeds;
     }
 
@@ -54,13 +62,24 @@ final class ClientMessageSubject implements Subject {
     public void run(byte[] input) {
         byte[] bytes = Subject.restOf(input);
         try {
-            switch (Subject.choiceOf(input, 3)) {
+            switch (Subject.choiceOf(input, 4)) {
                 case REQUEST -> Decoding.strictly(bytes, ToNode::read).ifPresent(this::inspect);
                 case ANSWER -> verify(Decoding.strictly(bytes, ToClient::read).orElse(null));
+                case FRAME -> verifyFrame(bytes);
                 default -> requireLogged(Receipt.verified(bytes, roster));
             }
         } catch (InvalidProofException expected) {
             // The lie was caught.
+        }
+    }
+
+    private void verifyFrame(byte[] bytes) throws InvalidProofException {
+        try {
+            for (ToClient part : ByteReader.decode(bytes, ProofFrame::messagesOf)) {
+                verify(part);
+            }
+        } catch (MalformedException expected) {
+            // The one promised way to fail.
         }
     }
 

@@ -114,11 +114,12 @@ final class ClientConnection implements ConnectionHandler {
 
         @Override
         public void send(Reply reply) {
-            if (wired.equals(network) && reply.isWorthSharing()) {
-                // With nothing in between, the bytes that other subscribers got will do.
+            if (!wired.equals(network)) {
+                reply.messages().forEach(wired);
+            } else if (reply.isWorthSharing()) {
                 write(WireFrame.wrapping(reply.bytes()));
             } else {
-                wired.accept(reply.message());
+                port.bytesSent.increment(connection.sendAndMeasure(reply));
             }
         }
 

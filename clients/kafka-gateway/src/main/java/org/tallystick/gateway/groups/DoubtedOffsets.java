@@ -73,7 +73,7 @@ final class DoubtedOffsets {
     private CompletableFuture<Long> startOf(TopicPartition asked) {
         return Futures.attempt(
                         () -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ))
-                .thenCompose(app.client()::span)
+                .thenCompose(app.client()::spanOfOffsets)
                 .thenApply(span -> span.start().nextOffset());
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.promises;
 
+import org.tallystick.ledger.wire.ProofFrame;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +66,7 @@ final class RawCommands implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, ByteBuffer frame) {
-        switch (ByteReader.decode(frame, ToClient::read)) {
+        switch (ByteReader.decode(frame, ProofFrame::messagesOf).getFirst()) {
             case ToClient.Logged proof -> logged.complete(proof);
             case ToClient.Refused _ -> connection.loop().schedule(() -> connection.send(request), 100_000);
             default -> {}

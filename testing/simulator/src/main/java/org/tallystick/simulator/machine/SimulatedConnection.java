@@ -1,5 +1,7 @@
 package org.tallystick.simulator.machine;
 
+import org.tallystick.ledger.wire.ProofFrame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -195,18 +197,22 @@ public final class SimulatedConnection implements Connection {
             Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(
                     reply.bytes().length <= Limits.MAX_FRAME_BYTES,
                     () -> machine + " sent a frame that no client takes");
-            ToClient honest = ByteReader.decode(reply.bytes(), ToClient::read);
+            world.witness(reply.bytes());
+            var told = new ArrayList<ToClient>();
+            ByteReader.decode(reply.bytes(), ProofFrame::messagesOf).forEach(honest -> told.addAll(tell(honest)));
+            carry(told, reply.bytes().length);
+        }
+
+        private List<ToClient> tell(ToClient honest) {
             standing = honest instanceof ToClient.StandingIs news ? news.standing() : standing;
             Invariant.P7_CATCH_UP_BEFORE_ANSWERING.require(
                     standing != Standing.CATCHING_UP || !speaksOfTheLog(honest),
                     () -> machine + " sent " + TraceFormat.answer(honest) + " while catching up");
-            world.witness(reply.bytes());
-            List<ToClient> told = behaviour().tell(honest);
             if (honest instanceof ToClient.Deliver(CertifiedRange range)
                     && range.certificate().anchor() != null) {
                 world.coverage().count(Milestone.ANCHOR_SERVED);
             }
-            carry(told, reply.bytes().length);
+            return behaviour().tell(honest);
         }
 
         private static boolean speaksOfTheLog(ToClient answer) {

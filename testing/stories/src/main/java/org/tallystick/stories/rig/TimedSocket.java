@@ -140,10 +140,11 @@ final class TimedSocket implements Network.Connection {
 
         @Override
         public void send(Reply reply) {
-            ToClient honest = reply.message();
-            List<ToClient> told = lies().tell(honest);
-            hasWithheld |= honest instanceof ToClient.Deliver && !told.contains(honest);
-            told.forEach(answer -> write(answer, reply.bytes().length));
+            for (ToClient honest : reply.messages()) {
+                List<ToClient> told = lies().tell(honest);
+                hasWithheld |= honest instanceof ToClient.Deliver && !told.contains(honest);
+                told.forEach(answer -> write(answer, reply.bytes().length / reply.messages().size()));
+            }
         }
 
         private void write(ToClient answer, int bytes) {
