@@ -23,14 +23,20 @@ public final class NodeDurations {
     /** How long deliveries gather at most, while slices queue. A longer wait saves hardly any more writes. */
     static final long MAX_GATHER_MICROS = 40_000;
 
-    /** A connection that is not being read is answered unasked this often, so that its client does not take the node for frozen. */
-    static final long PAUSED_MICROS = 100_000;
+    /**
+     * A client takes a longer silence for a sign. So a connection that is not being read is answered unasked this often, and a watch
+     * hears within this time that a partition has grown.
+     */
+    static final long QUIET_MICROS = 100_000;
 
     /**
      * The further queue that ordinary traffic may build inside consensus. It is long enough for full batches, and short beside
      * the time after which a leader is blamed.
      */
     static final long OVERLOAD_QUEUE_MICROS = 200_000;
+
+    /** The least gap between two notices to one watch. It is as often as a subscriber would ask. */
+    static final long NEWS_MICROS = 400_000;
 
     /** How often a node looks for what changes slowly: the disk's room, damage to repair, a new roster, or a peer that was down. */
     public static final long UPKEEP_MICROS = 500_000;
@@ -53,7 +59,7 @@ public final class NodeDurations {
     /** A peer's handshake must end within this time. A client's gets four times as long, because thousands may come at once. */
     public static final long HANDSHAKE_MICROS = 5_000_000;
 
-    /** After this long another member would do better: a read or a repair is given up, a revoked app sent off, or a lying parent asked again. */
+    /** After this long another member would do better: a read or a repair is given up, a revoked app sent off, a watch ended, or a lying parent asked again. */
     public static final long GIVE_UP_MICROS = 10_000_000;
 
     private NodeDurations() {}

@@ -69,7 +69,7 @@ final class PublishHandler {
         isPaused = pauses;
         session.setPaused(pauses);
         if (pauses) {
-            shard.thread.schedule(NodeDurations.PAUSED_MICROS, this::whilePaused);
+            shard.thread.schedule(NodeDurations.QUIET_MICROS, this::whilePaused);
         }
     }
 

@@ -167,6 +167,14 @@ final class QueryHandler {
                         .toList()));
     }
 
+    void answer(ToNode.Watch watch) {
+        if (shard.mayAnswer() && !shard.watches.add(session, watch)) {
+            fail(watch.id(), 0, QueryError.BUSY);
+        } else {
+            answer(new ToNode.HeadQuery(watch.id(), watch.partitions()));
+        }
+    }
+
     void answer(ToNode.StatusQuery query) {
         if (isAwaitingStatus || session.isRevoked()) {
             session.send(

@@ -38,6 +38,7 @@ public final class Shard {
     final GovernanceCache governance = new GovernanceCache();
     final OwedHeights owedHeights = new OwedHeights(this);
     final StandbySessions standbys = new StandbySessions(this);
+    final Watches watches = new Watches(this);
     final Acknowledgements acknowledgements;
     final WriteCoalescer writeCoalescer;
     final RecentHeights recentHeights;
@@ -127,6 +128,7 @@ public final class Shard {
             notice.accept(this);
         }
         heedDecisions();
+        watches.onNews();
         writeCoalescer.writeWhatIsDue();
         settle();
     }
@@ -231,6 +233,7 @@ public final class Shard {
     void forget(Session session) {
         sessions.remove(session);
         standbys.remove(session);
+        watches.remove(session);
         servingCounters.connections.decrement();
     }
 }

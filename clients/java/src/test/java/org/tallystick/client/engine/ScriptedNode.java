@@ -36,6 +36,8 @@ public final class ScriptedNode {
         T apply(T message);
     }
 
+    private static final long NOTICE_MILLIS = 100;
+
     public final List<Session> sessions = new ArrayList<>();
     public final List<Submission> received = new ArrayList<>();
     public Filter<ToNode> hears = message -> message;
@@ -132,6 +134,9 @@ public final class ScriptedNode {
                 session.say(ToClient.Logged.of(range, 0, index));
             }
             session.deliver();
+            if (!session.watched.isEmpty()) {
+                exchange.after(NOTICE_MILLIS, session::tellWatch);
+            }
         }
     }
 
@@ -141,6 +146,8 @@ public final class ScriptedNode {
         private final Map<Integer, Integer> heights = new TreeMap<>();
         private final Map<Integer, Long> subscriptionIds = new TreeMap<>();
         private final List<ToNode> unread = new ArrayList<>();
+        private final Map<Integer, Integer> watched = new TreeMap<>();
+        private long watchId;
         private long creditBytes;
         private int memberInUse = -1;
 
@@ -208,6 +215,11 @@ public final class ScriptedNode {
                 say(new ToClient.Pong(ping.id()));
             } else if (request instanceof ToNode.ClockQuery query) {
                 say(new ToClient.ClockReading(query.id(), exchange.wallMillis()));
+            } else if (request instanceof ToNode.Watch watch) {
+                watchId = watch.id();
+                watched.clear();
+                watch.partitions().forEach(partition -> watched.put(partition, heightOf(partition)));
+                answer(new ToNode.HeadQuery(watch.id(), watch.partitions()));
             } else if (request instanceof ToNode.HeadQuery query) {
                 say(new ToClient.Heads(
                         query.id(),
@@ -241,6 +253,17 @@ public final class ScriptedNode {
                 answerCheckpoint(query);
             } else if (request instanceof ToNode.Fetch fetch) {
                 answerFetch(fetch);
+            }
+        }
+
+        private void tellWatch() {
+            List<PartitionHeight> grown = watched.entrySet().stream()
+                    .filter(told -> heightOf(told.getKey()) > told.getValue())
+                    .map(told -> new PartitionHeight(told.getKey(), heightOf(told.getKey())))
+                    .toList();
+            if (!grown.isEmpty() && sessions.contains(this)) {
+                watched.replaceAll((partition, told) -> heightOf(partition));
+                say(new ToClient.Heads(watchId, grown));
             }
         }
 

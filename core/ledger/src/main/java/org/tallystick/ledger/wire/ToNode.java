@@ -91,6 +91,18 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /**
+     * Like {@link HeadQuery}. For ten seconds, or until the connection's next one, further {@link ToClient.Heads} with its ID then name
+     * those that have grown. A node without room for it fails it as busy.
+     */
+    record Watch(long id, List<Integer> partitions) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(15).i64(id).u32(partitions.size());
+            partitions.forEach(out::u32);
+        }
+    }
+
     /** Asks for a proof of a partition's newest batch. Answered by {@link ToClient.HeadProof}. */
     record HeadProofQuery(long id, int partition) implements ToNode {
         @Override
@@ -199,6 +211,7 @@ public sealed interface ToNode extends Encodable {
             case 12 -> new LocateTime(in.i64(), in.u32(), in.u64());
             case 13 -> new Fetch(in.i64(), in.u32(), in.u64(), in.u64(), in.u32());
             case 14 -> new FinalSequenceQuery(in.i64(), PublisherId.read(in), in.u32());
+            case 15 -> new Watch(in.i64(), in.list(MAX_ITEMS, ByteReader::u32));
             case 20 -> new Accuse(in.i64(), Evidence.read(in));
             case 21 -> new ClockQuery(in.i64());
             case 22 -> new StandBy(in.u8());

@@ -256,6 +256,7 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
                 new ToNode.Credit(range.sizeBytes()),
                 new ToNode.Locate(3, partition, range.first().header().firstOffset()),
                 new ToNode.HeadQuery(4, List.of(partition)),
+                new ToNode.Watch(4, List.of(partition)),
                 new ToNode.HeadProofQuery(5, partition),
                 new ToNode.StatusQuery(6, true),
                 new ToNode.CheckpointQuery(7, partition, height),

@@ -109,6 +109,11 @@ final class Fetcher implements RouteUser {
         return assignments;
     }
 
+    @Nullable
+    Assignment assignmentOf(int partition) {
+        return assignmentIndex.get(partition);
+    }
+
     long receivedBytes() {
         return receivedBytes;
     }
@@ -285,6 +290,7 @@ final class Fetcher implements RouteUser {
         unconfirmed.clear();
         refused.clear();
         stripedReader.end(0);
+        hedge.forgetWatches();
         for (Assignment assignment : assignments.values()) {
             forgetSubscription(assignment);
             assignment.refusals = 0;
@@ -356,6 +362,8 @@ final class Fetcher implements RouteUser {
             if (deliver.range().partition() != Catalog.GOVERNANCE_PARTITION) {
                 onRange(from, deliver.range());
             }
+        } else if (message instanceof ToClient.Heads grown) {
+            hedge.onNotice(from, grown);
         } else if (message instanceof ToClient.Subscribed subscribed && from.equals(link)) {
             for (Assignment assignment :
                     Objects.requireNonNullElse(unconfirmed.remove(subscribed.id()), List.<Assignment>of())) {

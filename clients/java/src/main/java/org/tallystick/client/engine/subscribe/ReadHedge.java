@@ -1,7 +1,9 @@
 package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.ROUND_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.STANDBY_MICROS;
 
+import org.tallystick.ledger.wire.ToClient;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.client.engine.route.Link;
@@ -13,6 +15,7 @@ import org.tallystick.ledger.wire.ToNode;
 /**
  * Asks the standbys how far the subscriber's partitions have come: as soon as deliveries pause, and now and then in any case.
  * Nothing else shows that a member withholds data. If the member in use is faulty, one of f others is honest.
+ * While they all watch the partitions, and know of nothing that it lacks, it only renews that every few seconds.
  */
 final class ReadHedge {
     private final Scheduler scheduler;
@@ -24,6 +27,7 @@ final class ReadHedge {
     private long askedAtMicros;
     private long deliveredAtMicros = Long.MIN_VALUE / 2;
     private int nextPartition;
+    private boolean isWatched;
 
     ReadHedge(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher) {
         this.scheduler = scheduler;
@@ -33,10 +37,34 @@ final class ReadHedge {
         this.check = scheduler.alarm(this::check);
     }
 
+    /** For when the partitions, or the member in use, have changed. */
+    void forgetWatches() {
+        witnesses.forEach(Witness::forgetWatch);
+        resumeRounds();
+    }
+
     void start() {
+        forgetWatches();
         if (!check.isSet()) {
             askedAtMicros = scheduler.now();
             check.setIn(scheduler.jittered(ROUND_MICROS));
+        }
+    }
+
+    /** A claim in a notice only brings on a round, so a liar's notices cost no more than its answers. */
+    void onNotice(Link from, ToClient.Heads grown) {
+        for (Witness witness : witnesses) {
+            if (witness.link.equals(from) && !witness.isLevelWith(grown)) {
+                witness.forgetWatch();
+                resumeRounds();
+            }
+        }
+    }
+
+    private void resumeRounds() {
+        if (isWatched) {
+            isWatched = false;
+            check.setIn(askedAtMicros + ROUND_MICROS - scheduler.now());
         }
     }
 
@@ -44,9 +72,16 @@ final class ReadHedge {
         if (scheduler.now() > deliveredAtMicros) {
             route.delay.onSample(scheduler.now() - deliveredAtMicros);
             deliveredAtMicros = scheduler.now();
-            check.setIn(route.delay.quietMicros());
+            if (isAPauseASign()) {
+                check.setIn(route.delay.quietMicros());
+            }
             route.onProgress();
         }
+    }
+
+    /** Where deliveries are rare, the standbys' notices come sooner than a pause would be noticed. */
+    private boolean isAPauseASign() {
+        return !isWatched || route.delay.quietMicros() == route.delay.pongMicros();
     }
 
     long deliveredAtMicros() {
@@ -57,7 +92,9 @@ final class ReadHedge {
         if (fetcher.assignments().isEmpty()) {
             return;
         }
+        isWatched = areAllWatching();
         if (scheduler.now() >= dueMicros()) {
+            isWatched = false;
             askedAtMicros = scheduler.now();
             if (fetcher.isWorthWatching()) {
                 route.wake();
@@ -67,10 +104,17 @@ final class ReadHedge {
         check.setIn(dueMicros() - scheduler.now());
     }
 
+    private boolean areAllWatching() {
+        List<Link> standbys = route.standbys.links();
+        return route.standbys.areEnough()
+                && witnesses.size() == standbys.size()
+                && witnesses.stream().allMatch(witness -> witness.isWatching() && standbys.contains(witness.link));
+    }
+
     private long dueMicros() {
-        long pausedAtMicros = deliveredAtMicros + route.delay.quietMicros();
+        long pausedAtMicros = isAPauseASign() ? deliveredAtMicros + route.delay.quietMicros() : Scheduler.NEVER;
         return Math.min(
-                askedAtMicros + ROUND_MICROS, pausedAtMicros > askedAtMicros ? pausedAtMicros : Scheduler.NEVER);
+                askedAtMicros + (isWatched ? STANDBY_MICROS : ROUND_MICROS), pausedAtMicros > askedAtMicros ? pausedAtMicros : Scheduler.NEVER);
     }
 
     private void askStandbys() {
@@ -88,7 +132,7 @@ final class ReadHedge {
         // dead.
         route.probe(Long.MIN_VALUE);
         List<Integer> partitions = nextPartitions();
-        witnesses.forEach(witness -> witness.ask(partitions));
+        witnesses.forEach(witness -> witness.ask(partitions, partitions.size() == fetcher.assignments().size()));
     }
 
     /** All of them, or the next share of more than one question can hold. */

@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
+import org.tallystick.ledger.wire.QueryError;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ import org.tallystick.ledger.wire.ToNode;
  *
  * <p>A claim is cheap, and only makes the client ask for a proof. The time runs from the proof, or a liar could claim a batch
  * before it exists.
+ *
+ * <p>While the member in use keeps up, the standby is not asked in every round. It watches the partitions, and says when one has grown.
  */
 final class Witness {
     /** A subscriber that is this many batches behind, and far behind in time, has been away. */
@@ -52,6 +55,12 @@ final class Witness {
     private @Nullable Race race;
     private boolean isOverdue;
 
+    /** Whether the standby watches the present partitions, and has claimed nothing that the subscriber lacked. */
+    private boolean isWatching;
+
+    private boolean isWatchOutdated;
+    private boolean refusesToWatch;
+
     Witness(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, Link link) {
         this.scheduler = scheduler;
         this.trusted = trusted;
@@ -61,12 +70,44 @@ final class Witness {
         this.check = scheduler.alarm(this::check);
     }
 
-    void ask(List<Integer> partitions) {
-        if (!isAsking) {
-            isAsking = true;
-            askedAtMicros = scheduler.now();
+    /** @param areAll false if further partitions are asked about in other rounds */
+    void ask(List<Integer> partitions, boolean areAll) {
+        if (isAsking) {
+            return;
+        }
+        isAsking = true;
+        isWatching = false;
+        isWatchOutdated = false;
+        askedAtMicros = scheduler.now();
+        if (areAll && !refusesToWatch) {
+            link.ask(id -> new ToNode.Watch(id, partitions), this::onWatchBegun);
+        } else {
             link.ask(id -> new ToNode.HeadQuery(id, partitions), this::onHeads);
         }
+    }
+
+    private void onWatchBegun(@Nullable ToClient answer) {
+        refusesToWatch = answer instanceof ToClient.Failed failed && failed.problem() == QueryError.BUSY;
+        isWatching = !isWatchOutdated && answer instanceof ToClient.Heads heads && isLevelWith(heads);
+        onHeads(answer);
+    }
+
+    boolean isWatching() {
+        return isWatching && !link.isClosed();
+    }
+
+    void forgetWatch() {
+        isWatching = false;
+        isWatchOutdated = true;
+    }
+
+    boolean isLevelWith(ToClient.Heads heads) {
+        for (PartitionHeight claim : heads.heights()) {
+            if (isUnreached(claim.partition(), claim.height())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take, unless that has passed. */
@@ -100,7 +141,7 @@ final class Witness {
     }
 
     private boolean isUnreached(int partition, long height) {
-        Assignment assignment = fetcher.assignments().get(partition);
+        Assignment assignment = fetcher.assignmentOf(partition);
         return assignment != null && assignment.cursor.height() < height && !fetcher.readsInStripes(assignment);
     }
 

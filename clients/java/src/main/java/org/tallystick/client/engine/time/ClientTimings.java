@@ -20,7 +20,7 @@ public final class ClientTimings {
     /** The queueing delay at which a publisher gathers messages for half as long. Ordinary jitter is far less. */
     public static final long QUEUE_MICROS = 400 * MILLIS;
 
-    /** A subscriber asks its standbys this often at least. With the wait for a pong, it bounds what a freeze costs. */
+    /** A subscriber asks its standbys this often, unless they watch for it. With the wait for a pong, it bounds what a freeze costs. */
     public static final long ROUND_MICROS = 400 * MILLIS;
 
     /** What a member that answers pings gets before a hedge. It outlasts a leader change, which no hedge can speed up. */
@@ -32,7 +32,7 @@ public final class ClientTimings {
     /** The same for what is costly to refuse or to answer: a busy node's slices, and questions that go to every member. A batch this old is history. */
     public static final long SLOW_RETRY_MICROS = 2 * SECONDS;
 
-    /** A lacking standby is opened after once to twice this, at random, when the start or the failover is over. */
+    /** A lacking standby is opened after once to twice this, at random, when the start or the failover is over. A watch is renewed this often. */
     public static final long STANDBY_MICROS = 3 * SECONDS;
 
     /** The patience grows to this while hedges do not help. It bounds how long a client bears one slow member in an overload. */

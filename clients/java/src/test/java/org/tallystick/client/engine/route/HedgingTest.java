@@ -7,6 +7,8 @@ import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
 import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.tallystick.ledger.wire.QueryError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -419,6 +421,41 @@ class HedgingTest {
         }
 
         assertThat(state().moves()).as("about one for each longest patience").isBetween(3L, 17L);
+    }
+
+    @Test
+    void anIdleSubscriberAsksLittleAndStillLeavesAStaleHomeWithinASecond() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(15_000);
+        var requests = new AtomicInteger();
+        exchange.nodes.forEach(node -> node.hears = request -> {
+            requests.incrementAndGet();
+            return request;
+        });
+        exchange.runFor(30_000);
+        assertThat(requests.get()).isBetween(3, 33);
+
+        exchange.home().hidesNewBatchesOf(FIRST_ID);
+        exchange.write(FIRST_ID, "hidden");
+
+        assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(1_050);
+    }
+
+    @Test
+    void standbysThatWillNotWatchAreAskedInEveryRound() {
+        exchange.nodes.forEach(node -> node.hears = request -> {
+            if (request instanceof ToNode.Watch watch) {
+                node.sessions.forEach(session -> session.say(new ToClient.Failed(watch.id(), 0, QueryError.BUSY)));
+                return null;
+            }
+            return request;
+        });
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(15_000);
+        exchange.home().hidesNewBatchesOf(FIRST_ID);
+        exchange.write(FIRST_ID, "hidden");
+
+        assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(1_050);
     }
 
     @Test
