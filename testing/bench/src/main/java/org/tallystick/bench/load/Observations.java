@@ -1,5 +1,7 @@
 package org.tallystick.bench.load;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,7 @@ final class Observations implements AutoCloseable {
     private final AtomicLongArray ends;
     private final List<LoadResult.Gap> gaps = new ArrayList<>();
     private final List<String> firstErrors = new ArrayList<>();
+    private final Queue<Runnable> beforeClosing = new ConcurrentLinkedQueue<>();
     private long errors;
 
     Observations(RunFolder folder, int process, int partitions) throws IOException {
@@ -77,6 +80,11 @@ final class Observations implements AutoCloseable {
         long began = System.nanoTime();
         recording.run();
         recordingNanos.add(ONE_TIMED_IN * (System.nanoTime() - began));
+    }
+
+    /** For whoever holds back some of what it has seen. */
+    void beforeClosing(Runnable handOn) {
+        beforeClosing.add(handOn);
     }
 
     synchronized void gap(LoadResult.Gap gap) {
@@ -118,6 +126,9 @@ final class Observations implements AutoCloseable {
         try (history;
                 acknowledgements;
                 deliveries) {
+            for (Runnable handOn; (handOn = beforeClosing.poll()) != null; ) {
+                handOn.run();
+            }
             history.ended(System.currentTimeMillis());
         }
     }

@@ -13,8 +13,19 @@ import org.tallystick.bench.workload.Workload;
 import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.checker.history.ObservedMessage;
 
-/** Writes down what one subscriber is given. */
+/**
+ * Writes down what one subscriber is given. All of a process's threads share the history's blocks, and each block that a thread touches
+ * must come from another core's cache. So deliveries are noted here first, and handed on in runs, in their order.
+ */
 final class SubscriberLoad implements BenchSubscriber.Listener {
+    private static final int RUN_LENGTH = 128;
+
+    /** The partition, publisher, sequence, content, offset and chain hash; then the stamp's publisher or -1, its time, and the delay. */
+    private static final int COLUMNS = 9;
+
+    private final long[] noted = new long[RUN_LENGTH * COLUMNS];
+    private int notedEnd;
+
     private final RunLayout layout;
     private final SubscriberPlan plan;
     private final Observations seen;
@@ -26,6 +37,7 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
         this.plan = plan;
         this.seen = seen;
         this.clock = clock;
+        seen.beforeClosing(this::handOn);
         for (int partition = plan.from(); partition < plan.to(); partition++) {
             seen.history.subscribed(plan.index(), partition, 0);
         }
@@ -52,27 +64,41 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
         seen.timed(() -> record(delivery));
     }
 
-    private void record(BenchSubscriber.Delivery delivery) {
-        long now = clock.join().micros();
-        if (seen.drain.isLate(
-                plan.index(), delivery.partition(), 1, now, clock.join().endMicros())) {
+    private synchronized void record(BenchSubscriber.Delivery delivery) {
+        RunClock started = clock.join();
+        long now = started.micros();
+        if (seen.drain.isLate(plan.index(), delivery.partition(), 1, now, started.endMicros())) {
             return;
         }
-        seen.sawOffset(delivery.partition(), delivery.offset());
-        seen.history.accepted(
-                plan.index(), recorded(delivery), delivery.offset(), Observations.fingerprint(delivery.chainHash()));
-
-        seen.received.increment();
+        ObservedMessage message = recorded(delivery);
         // Bytes that nobody published have no latency. The checker will find them in the history.
         Payload.Stamp stamp = new Payload(delivery.key(), delivery.value()).stamp();
-        if (stamp != null && isPlausible(stamp)) {
-            seen.deliveries.append(
-                    plan.index(),
-                    delivery.partition(),
-                    stamp.publisher(),
-                    stamp.intendedMicros(),
-                    Math.max(0, now - stamp.intendedMicros()));
+        stamp = stamp != null && isPlausible(stamp) ? stamp : Payload.Stamp.NONE;
+        noted[notedEnd++] = message.partition();
+        noted[notedEnd++] = message.publisher();
+        noted[notedEnd++] = message.sequence();
+        noted[notedEnd++] = message.content();
+        noted[notedEnd++] = delivery.offset();
+        noted[notedEnd++] = Observations.fingerprint(delivery.chainHash());
+        noted[notedEnd++] = stamp.publisher();
+        noted[notedEnd++] = stamp.intendedMicros();
+        noted[notedEnd++] = Math.max(0, now - stamp.intendedMicros());
+        seen.received.increment();
+        if (notedEnd == noted.length) {
+            handOn();
         }
+    }
+
+    private synchronized void handOn() {
+        for (int at = 0; at < notedEnd; at += COLUMNS) {
+            var message = new ObservedMessage((int) noted[at], noted[at + 1], noted[at + 2], noted[at + 3]);
+            seen.sawOffset(message.partition(), noted[at + 4]);
+            seen.history.accepted(plan.index(), message, noted[at + 4], noted[at + 5]);
+            if (noted[at + 6] >= 0) {
+                seen.deliveries.append(plan.index(), message.partition(), noted[at + 6], noted[at + 7], noted[at + 8]);
+            }
+        }
+        notedEnd = 0;
     }
 
     private boolean isPlausible(Payload.Stamp stamp) {
@@ -88,6 +114,7 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
                 plan.index(), partition, to - from, now, clock.join().endMicros())) {
             return;
         }
+        handOn();
         seen.history.gapReported(plan.index(), partition, to, System.currentTimeMillis());
         seen.received.add(to - from);
         seen.gap(new LoadResult.Gap(plan.index(), partition, to - from, now));

@@ -1,5 +1,6 @@
 package org.tallystick.bench.broker.tallystick;
 
+import org.tallystick.client.model.TopicPartition;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,6 +19,8 @@ final class TallystickSubscriber implements BenchSubscriber {
     private final TallyClient client;
     private final PartitionNumbers partitionNumbers;
     private final org.tallystick.client.Subscriber subscriber;
+    private String lastTopic = "";
+    private int firstOfLastTopic;
 
     TallystickSubscriber(TallyClient client, PartitionNumbers partitionNumbers, Listener listener) {
         this.client = client;
@@ -26,7 +29,7 @@ final class TallystickSubscriber implements BenchSubscriber {
             @Override
             public void onMessage(Message message) {
                 listener.delivered(new Delivery(
-                        partitionNumbers.number(message.topicPartition()),
+                        numberOf(message.topicPartition()),
                         message.offset(),
                         message.publisher().encode(),
                         message.sequence(),
@@ -45,6 +48,15 @@ final class TallystickSubscriber implements BenchSubscriber {
                 listener.failed(error);
             }
         });
+    }
+
+    /** Most subscribers read one topic, and the table of all topics is cold. */
+    private int numberOf(TopicPartition name) {
+        if (!name.topic().equals(lastTopic)) {
+            lastTopic = name.topic();
+            firstOfLastTopic = partitionNumbers.number(name) - name.partition();
+        }
+        return firstOfLastTopic + name.partition();
     }
 
     /** Completes once it reads all of these partitions, from their beginnings. */
