@@ -1,6 +1,5 @@
 package org.tallystick.node;
 
-import org.tallystick.ledger.wire.ProofFrame;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.function.Predicate;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;

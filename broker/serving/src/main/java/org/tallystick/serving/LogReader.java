@@ -177,7 +177,8 @@ final class LogReader {
                         .flatMap(height -> lastMatch(
                                 partition,
                                 height,
-                                slice -> slice.publisher().sharesRowWith(publisher) && slice.firstSequence() <= sequence)));
+                                slice -> slice.publisher().sharesRowWith(publisher)
+                                        && slice.firstSequence() <= sequence)));
         Optional<ToClient.Logged> latest = latestSlice(partition, publisher);
         var found = new ArrayList<ToClient>(2);
         holder.ifPresentOrElse(

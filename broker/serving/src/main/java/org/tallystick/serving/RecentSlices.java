@@ -35,7 +35,8 @@ final class RecentSlices {
         SliceHeader slice = logged.header();
         for (int i = 0; i < Math.min(slice.count(), RECORDS_NOTED); i++) {
             long key = keyOf(slice, slice.firstSequence() + i);
-            entries[slotOf(key)] = (key & ~HEIGHT_MASK) | (logged.batch().header().height() & HEIGHT_MASK);
+            entries[slotOf(key)] =
+                    (key & ~HEIGHT_MASK) | (logged.batch().header().height() & HEIGHT_MASK);
         }
     }
 

@@ -1,16 +1,16 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.wire.ProofFrame;
-import org.tallystick.ledger.crypto.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;

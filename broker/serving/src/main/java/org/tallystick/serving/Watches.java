@@ -21,7 +21,8 @@ final class Watches {
 
         Watch(ToNode.Watch request, long nowMicros) {
             id = request.id();
-            partitions = request.partitions().stream().mapToInt(Integer::intValue).toArray();
+            partitions =
+                    request.partitions().stream().mapToInt(Integer::intValue).toArray();
             toldHeights = new long[partitions.length];
             sinceMicros = nowMicros;
         }

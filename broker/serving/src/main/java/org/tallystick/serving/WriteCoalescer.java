@@ -42,7 +42,8 @@ final class WriteCoalescer {
         }
         long now = shard.nowMicros;
         long holdMicros = Math.min(
-                (shard.admission.queueMicros() - NodeDurations.FLOOD_QUEUE_MICROS) / 3, NodeDurations.MAX_GATHER_MICROS);
+                (shard.admission.queueMicros() - NodeDurations.FLOOD_QUEUE_MICROS) / 3,
+                NodeDurations.MAX_GATHER_MICROS);
         for (int left = waiting.size(); left > 0; left--) {
             Session next = waiting.remove();
             long dueMicros = Math.max(

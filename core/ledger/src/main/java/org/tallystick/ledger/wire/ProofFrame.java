@@ -7,12 +7,12 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -42,7 +42,9 @@ public record ProofFrame(List<ToClient> parts) implements Encodable {
     public static boolean canHold(ToClient message) {
         QuorumProof certificate = message instanceof ToClient.Deliver deliver
                 ? deliver.range().certificate()
-                : message instanceof ToClient.Logged logged ? logged.proof().batch().certificate() : null;
+                : message instanceof ToClient.Logged logged
+                        ? logged.proof().batch().certificate()
+                        : null;
         return certificate != null && certificate.phase() == Phase.ATTEST && certificate.anchor() == null;
     }
 

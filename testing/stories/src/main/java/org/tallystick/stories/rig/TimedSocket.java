@@ -143,7 +143,8 @@ final class TimedSocket implements Network.Connection {
             for (ToClient honest : reply.messages()) {
                 List<ToClient> told = lies().tell(honest);
                 hasWithheld |= honest instanceof ToClient.Deliver && !told.contains(honest);
-                told.forEach(answer -> write(answer, reply.bytes().length / reply.messages().size()));
+                told.forEach(answer ->
+                        write(answer, reply.bytes().length / reply.messages().size()));
             }
         }
 

@@ -3,13 +3,13 @@ package org.tallystick.client.engine.subscribe;
 import static org.tallystick.client.engine.time.ClientTimings.ROUND_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.STANDBY_MICROS;
 
-import org.tallystick.ledger.wire.ToClient;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /**
@@ -114,7 +114,8 @@ final class ReadHedge {
     private long dueMicros() {
         long pausedAtMicros = isAPauseASign() ? deliveredAtMicros + route.delay.quietMicros() : Scheduler.NEVER;
         return Math.min(
-                askedAtMicros + (isWatched ? STANDBY_MICROS : ROUND_MICROS), pausedAtMicros > askedAtMicros ? pausedAtMicros : Scheduler.NEVER);
+                askedAtMicros + (isWatched ? STANDBY_MICROS : ROUND_MICROS),
+                pausedAtMicros > askedAtMicros ? pausedAtMicros : Scheduler.NEVER);
     }
 
     private void askStandbys() {
@@ -132,7 +133,8 @@ final class ReadHedge {
         // dead.
         route.probe(Long.MIN_VALUE);
         List<Integer> partitions = nextPartitions();
-        witnesses.forEach(witness -> witness.ask(partitions, partitions.size() == fetcher.assignments().size()));
+        witnesses.forEach(witness -> witness.ask(
+                partitions, partitions.size() == fetcher.assignments().size()));
     }
 
     /** All of them, or the next share of more than one question can hold. */

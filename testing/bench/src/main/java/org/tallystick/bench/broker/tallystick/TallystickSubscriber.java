@@ -1,6 +1,5 @@
 package org.tallystick.bench.broker.tallystick;
 
-import org.tallystick.client.model.TopicPartition;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -11,6 +10,7 @@ import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
 
 /** The library's subscriber, as the runner drives it. */
 final class TallystickSubscriber implements BenchSubscriber {
