@@ -32,6 +32,7 @@ final class FakeHistory implements History {
     Runnable beforeNextRead = () -> {};
     int reads;
     int looksAtHeights;
+    int searches;
 
     void add(CertifiedRange range) {
         ranges.computeIfAbsent(range.partition(), _ -> new ArrayList<>()).add(range);
@@ -78,6 +79,7 @@ final class FakeHistory implements History {
 
     @Override
     public Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence) {
+        searches++;
         return last(
                 partition,
                 batch -> batch.slices().stream()

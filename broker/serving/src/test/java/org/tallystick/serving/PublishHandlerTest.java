@@ -126,6 +126,38 @@ class PublishHandlerTest {
     }
 
     @Test
+    void aResendOfWhatThisNodeHasAcknowledgedNeedsNoSearch() {
+        Submission first = node.slice(node.customs, 1, 0, "a", "b");
+        customs.publish(first);
+        node.certify(first);
+        node.certify(node.slice(node.customs, 1, 2, "c"));
+        node.syncAndRun();
+
+        Submission resend = node.slice(node.customs, 1, 1, "b");
+        customs.publish(resend);
+        node.serving.passed(resend.header());
+        node.run();
+
+        assertThat(customs.offsetsLogged()).containsExactly(0L, 2L, 0L, 2L);
+        assertThat(node.history.searches).isZero();
+    }
+
+    @Test
+    void aWrongHintOfWhereASliceLiesOnlyCostsTheSearch() {
+        Submission second = node.slice(node.customs, 1, 1, "b");
+        node.certify(node.slice(node.customs, 1, 0, "a"));
+        node.certify(second);
+        node.syncAndRun();
+        var log = new LogReader(node.history, node.inspector::roster, Long.MAX_VALUE);
+
+        for (long hint : List.of(1L, 3L)) {
+            assertThat(log.whatPassed(second.header(), hint))
+                    .extracting(found -> ((ToClient.Logged) found).proof().header())
+                    .containsExactly(second.header());
+        }
+    }
+
+    @Test
     void aResendWaitsForTheStoredLogToCatchUpWithTheAnnouncements() {
         Submission release = node.slice(node.customs, 1, 0, "release");
         node.certify(release);

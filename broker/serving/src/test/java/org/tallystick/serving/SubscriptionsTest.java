@@ -25,11 +25,12 @@ class SubscriptionsTest {
     }
 
     @Test
-    void subscribersAtTheHeadShareOneEncodingAndNeedNoDisk() {
+    void subscribersAtTheHeadShareOneEncodingOfALargeBatchAndNeedNoDisk() {
         FakeClient other = node.connect(node.customs).withCredit();
         other.subscribe(1, 0);
         reader.withCredit().subscribe(1, 0);
-        node.certifyEach(1, 3);
+        node.certifyEach(1, 2);
+        node.certifyRange(1, 1, 20_000);
         node.certifyEach(2, 1);
         node.runShard();
 

@@ -37,6 +37,34 @@ class WriteCoalescerTest {
     }
 
     @Test
+    void aWaveIsWrittenAtOnceAndInOneFrameHoweverManySubscribersThereAre() {
+        FakeClient last = subscribers(4 * WriteCoalescer.BURST_WRITES).getLast();
+        for (int wave = 1; wave <= 3; wave++) {
+            node.nowMicros += 2 * NodeDurations.MIN_GATHER_MICROS;
+            int frames = last.replies.size();
+            node.certifyEach(1, 5);
+            node.runShard();
+
+            assertThat(last.heightsDelivered(1)).hasSize(5 * wave);
+            assertThat(last.replies).hasSize(frames + 1);
+        }
+    }
+
+    @Test
+    void anAcknowledgementNeverWaitsAndTakesHeldDeliveriesAlong() {
+        FakeClient last = subscribers(WriteCoalescer.BURST_WRITES).getLast();
+        Submission slice = node.slice(node.bank, 2, 0, "release");
+        last.publish(slice);
+        certifyOne();
+        certifyOne();
+        node.certify(slice);
+        node.runShard();
+
+        assertThat(last.replies.getLast().messages())
+                .hasExactlyElementsOfTypes(ToClient.Deliver.class, ToClient.Logged.class);
+    }
+
+    @Test
     void whileSlicesQueueDeliveriesGatherForLongerButNotWithoutEnd() {
         FakeClient last = subscribers(WriteCoalescer.BURST_WRITES).getLast();
         acknowledgeAfter(5_000, 60);
