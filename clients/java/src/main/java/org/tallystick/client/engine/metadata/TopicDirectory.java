@@ -11,7 +11,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
+import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.LoggedRecord;
@@ -21,6 +23,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
@@ -38,6 +41,7 @@ public final class TopicDirectory {
 
     public final GovernanceReader governance;
     public final DenialChecker denials;
+    public final KeyHolder keyHolder;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -51,6 +55,11 @@ public final class TopicDirectory {
     /** By its first partition, the last recovery as of which a quorum has shown a topic not to be lost. */
     private final Map<Integer, Integer> confirmed = new HashMap<>(2);
 
+    /** Of the encrypted topics in use, by first partition. */
+    private final Map<Integer, KeyWatch> keyWatches = new HashMap<>(0);
+
+    private final Map<Integer, KeyWatch> unconfirmedWatches = new HashMap<>(0);
+
     private final LostDecisionsCheck lossCheck;
 
     private final Set<String> renewing = new HashSet<>(2);
@@ -61,7 +70,8 @@ public final class TopicDirectory {
 
     private boolean isClosed;
 
-    public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes) {
+    public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, KeyHolder keyHolder) {
+        this.keyHolder = keyHolder;
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.app = app;
@@ -86,6 +96,17 @@ public final class TopicDirectory {
         return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery() && !lossCheck.isOutdated();
     }
 
+    /** For an encrypted topic that {@link #find} has found. */
+    public KeyWatch keysOf(Topic topic) {
+        KeyWatch watch = keyWatches.get(topic.firstPartition());
+        return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(topic.firstPartition()));
+    }
+
+    /** The client has changed a topic's keys itself. */
+    public void learnKeys(Catalog catalog) {
+        keyWatches.values().forEach(watch -> watch.learn(catalog));
+    }
+
     public boolean isLost(Topic topic) {
         return !lost.isEmpty() && lost.contains(topic.firstPartition());
     }
@@ -96,6 +117,7 @@ public final class TopicDirectory {
         return found == null
                 || found.firstPartition() != topic.firstPartition()
                 || found.partitionCount() != topic.partitionCount()
+                || found.isEncrypted() != topic.isEncrypted()
                 || !found.groups().equals(topic.groups());
     }
 
@@ -118,6 +140,32 @@ public final class TopicDirectory {
      */
     public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         findProven(name, 0, deadlineMicros, false, found, failed);
+    }
+
+    /** Like {@link #find}, without a deadline. For an encrypted topic it also waits until messages may be sealed. */
+    public void findForPublishing(String name, Consumer<Topic> found, Consumer<ClientException> failed) {
+        find(
+                name,
+                Scheduler.NEVER,
+                topic -> {
+                    if (topic.isEncrypted() && !keysOf(topic).lease.maySeal()) {
+                        keysOf(topic)
+                                .lease
+                                .await(
+                                        () -> {
+                                            if (keysOf(topic).isLost()) {
+                                                lost.add(topic.firstPartition());
+                                                findForPublishing(name, found, failed);
+                                            } else {
+                                                found.accept(topic);
+                                            }
+                                        },
+                                        failed);
+                    } else {
+                        found.accept(topic);
+                    }
+                },
+                failed);
     }
 
     /**
@@ -381,12 +429,22 @@ public final class TopicDirectory {
         private boolean conclude(GovernanceReader reader, Catalog catalog) {
             if (isAnsweredBy(catalog) && end()) {
                 Topic topic = catalog.topic(name).orElseThrow();
-                if (reader.isUnconfirmed()) {
-                    trusted.learnUnconfirmedHosts(topic);
+                String objection = objectionTo(topic);
+                if (objection == null) {
+                    if (reader.isUnconfirmed()) {
+                        useUnconfirmed(topic, catalog);
+                    } else {
+                        use(topic, catalog);
+                    }
+                    found.accept(topic);
+
                 } else {
-                    use(topic, catalog);
+                    failed.accept(new ClientException(
+                            Failure.NO_KEY,
+                            "The topic " + name + " is "
+                                    + (topic.isEncrypted() ? "owned by " + topic.owner() : "not encrypted") + ", but "
+                                    + objection + ". So it was not used."));
                 }
-                found.accept(topic);
             }
             return isOver;
         }
@@ -406,6 +464,24 @@ public final class TopicDirectory {
         }
     }
 
+    /** Why a message that is meant to be secret could leak through this topic, or null. */
+    private @Nullable String objectionTo(Topic topic) {
+        SecretTopics expected = keyHolder.expectationOf(topic.name()).orElse(null);
+        if (expected != null && !expected.describes(topic)) {
+            return "this app's profile says that it must be an encrypted topic of " + expected.owner();
+        }
+        Topic before = used.get(topic.name());
+        return before != null
+                        && before.isEncrypted()
+                        && !new SecretTopics(before.name(), before.owner()).describes(topic)
+                ? "its name was that of an encrypted topic of " + before.owner() + ", which a recovery has lost"
+                : null;
+    }
+
+    Route routeTo(int group) {
+        return routes.main(group);
+    }
+
     private GovernanceReader newReader(int group) {
         return new GovernanceReader(
                 scheduler, trusted, app, routes.main(group), routes.main(GroupTree.ROOT).rosterCheck);
@@ -419,7 +495,7 @@ public final class TopicDirectory {
         return follower(firstFollower);
     }
 
-    private GovernanceReader follower(int group) {
+    GovernanceReader follower(int group) {
         return followers.computeIfAbsent(group, ignored -> {
             var reader = newReader(group);
             reader.learnKept();
@@ -433,6 +509,20 @@ public final class TopicDirectory {
         used.put(topic.name(), topic);
         lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
+        if (topic.isEncrypted()) {
+            keyWatches
+                    .computeIfAbsent(
+                            topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog, false))
+                    .learn(catalog);
+        }
+    }
+
+    /** P5: only the owner can sign a grant, so a reader may take keys from a log that may be forged. A publisher never does. */
+    private void useUnconfirmed(Topic topic, Catalog catalog) {
+        trusted.learnUnconfirmedHosts(topic);
+        if (topic.isEncrypted()) {
+            unconfirmedWatches.put(topic.firstPartition(), new KeyWatch(scheduler, this, topic, catalog, true));
+        }
     }
 
     private ClientException missing(String name, Catalog catalog) {

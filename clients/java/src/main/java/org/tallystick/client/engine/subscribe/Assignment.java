@@ -8,6 +8,7 @@ import org.tallystick.ledger.governance.Topic;
 
 /** One partition that a subscriber reads: its cursor, and the state of its subscription. */
 final class Assignment {
+    static final long NO_OFFSET = -1;
     static final int CONFIRMED = Integer.MAX_VALUE;
 
     final Topic topic;
@@ -18,6 +19,12 @@ final class Assignment {
     Start resumeAt;
 
     boolean isPaused;
+
+    /** Whether it is paused until the key of its next message is found or ruled out. */
+    boolean isSetAside;
+
+    /** That of the message for which the assignment before it was set aside. */
+    long settledOffset = NO_OFFSET;
 
     /** Whether it has been replaced or dropped. */
     boolean isRetired;
