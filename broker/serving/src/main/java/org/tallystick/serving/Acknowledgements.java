@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.log.Batch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ final class Acknowledgements {
 
     void add(PublisherId publisher, Session session) {
         sessions.computeIfAbsent(publisher, _ -> new ArrayList<>(1)).add(session);
-        countsByHash[slotOf(publisher.hashCode())]++;
+        countsByHash[slotOf(publisher)]++;
     }
 
     void remove(PublisherId publisher, Session session) {
@@ -32,18 +33,15 @@ final class Acknowledgements {
             known.remove(session);
             return known.isEmpty() ? null : known;
         });
-        countsByHash[slotOf(publisher.hashCode())]--;
+        countsByHash[slotOf(publisher)]--;
     }
 
-    /** False only if nobody here waits for the publisher. It takes a hash as {@link TurnOutput} notes it. */
-    boolean mayAwait(int publisherHash) {
-        return publisherHash == TurnOutput.SEVERAL_PUBLISHERS
-                ? !sessions.isEmpty()
-                : countsByHash[slotOf(publisherHash)] > 0;
+    private int slotOf(PublisherId publisher) {
+        return slotOf(publisher.rowKey().idHigh());
     }
 
-    private int slotOf(int hash) {
-        return (hash ^ hash >>> 16) & (countsByHash.length - 1);
+    private int slotOf(long rowHash) {
+        return Long.hashCode(rowHash) & (countsByHash.length - 1);
     }
 
     List<Session> sessionsOf(PublisherId publisher) {
@@ -51,18 +49,24 @@ final class Acknowledgements {
     }
 
     /** The certificate shows that a quorum has the batch on disk (P1), so this node's own disk need not be awaited. */
-    void onCertified(Announcement announcement) {
-        for (int batch = 0; batch < announcement.batches.size(); batch++) {
-            List<Slice> slices = announcement.batches.get(batch).slices();
-            for (int slice = 0; slice < slices.size(); slice++) {
-                List<Session> waiting = sessions.get(slices.get(slice).header().publisher());
-                if (waiting != null) {
-                    var logged = ToClient.Logged.of(announcement.range(), batch, slice);
-                    waiting.forEach(session -> session.acknowledge(logged));
-                    recent.add(logged.proof());
-                    servingCounters.slicesAcknowledged.increment();
+    void onCertified(TurnOutput turn) {
+        for (int i = 0; i < turn.batchCount && !sessions.isEmpty(); i++) {
+            Batch batch = turn.batches[i];
+            for (int slice = 0; slice < batch.sliceCount(); slice++) {
+                if (countsByHash[slotOf(batch.slice(slice).rowHash())] > 0) {
+                    acknowledge(turn.announcementOf(i), batch, slice);
                 }
             }
+        }
+    }
+
+    private void acknowledge(Announcement announcement, Batch batch, int slice) {
+        List<Session> waiting = sessions.get(batch.slice(slice).publisher());
+        if (waiting != null) {
+            var logged = ToClient.Logged.of(announcement.range(), (int) (batch.height() - announcement.firstHeight), slice);
+            waiting.forEach(session -> session.acknowledge(logged));
+            recent.add(logged.proof());
+            servingCounters.slicesAcknowledged.increment();
         }
     }
 }

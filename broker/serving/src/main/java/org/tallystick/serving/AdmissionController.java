@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.tallystick.consensus.inspect.AuthenticSlice;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -19,7 +18,7 @@ import org.tallystick.ledger.roster.Seat;
  * can invent any number of apps and spend credits on slices that can never be logged. So each member's apps have their own, in a
  * {@link MemberAdmission}, and a liar blocks only itself (P6).
  *
- * <p>The shards offer slices and the replica's thread answers them, so every method takes the lock.
+ * <p>All shards offer slices, and one of them or the replica's thread answers them, so every method takes the lock.
  */
 final class AdmissionController {
     /** Beyond this the connection is not read. It is more than one publisher sends unanswered, so pings still pass. */
@@ -35,6 +34,7 @@ final class AdmissionController {
     private final MemberAdmission[] members;
     private final MemberAdmission own;
     private volatile long queueMicros;
+    private volatile boolean isAwaited;
 
     AdmissionController(Seat seat, ServingHost host, ServingCounters counters) {
         this.host = host;
@@ -70,6 +70,7 @@ final class AdmissionController {
             return false;
         }
         member.hold(queue, slice);
+        isAwaited = true;
         return true;
     }
 
@@ -99,20 +100,27 @@ final class AdmissionController {
             member.advanceTo(nowMicros);
         }
         long groupBytes = 0;
-        for (Announcement announcement : turn.announcements) {
-            for (Batch batch : announcement.batches) {
-                for (Slice slice : batch.slices()) {
-                    issuerOf(slice.header()).onCertified(slice.header());
-                    groupBytes += slice.sizeBytes() + MemberAdmission.SLICE_OVERHEAD_BYTES;
-                }
+        for (int i = 0; i < turn.batchCount; i++) {
+            for (int index = 0; index < turn.batches[i].sliceCount(); index++) {
+                Slice slice = turn.batches[i].slice(index);
+                members[slice.member()].onCertified(slice);
+                groupBytes += slice.sizeBytes() + MemberAdmission.SLICE_OVERHEAD_BYTES;
             }
         }
         turn.declined.forEach(slice -> issuerOf(slice).onDeclined(slice));
+        boolean hasWaiting = false;
         for (MemberAdmission member : members) {
             member.onGroupCertified(groupBytes);
             member.admitWaiting();
+            hasWaiting |= member.waitingBytes > 0;
         }
+        isAwaited = hasWaiting;
         queueMicros = own.targets.delayMicros() - own.targets.usualMicros();
+    }
+
+    /** False if no slice waits, so that a turn without news changes nothing. */
+    boolean isAwaited() {
+        return isAwaited;
     }
 
     private MemberAdmission issuerOf(SliceHeader slice) {

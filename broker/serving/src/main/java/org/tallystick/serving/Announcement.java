@@ -25,7 +25,7 @@ final class Announcement {
         partition = batches.getFirst().partition();
         firstHeight = batches.getFirst().height();
         lastHeight = firstHeight + batches.size() - 1;
-        governanceHeight = batches.getLast().header().governanceHeight();
+        governanceHeight = batches.getLast().governanceHeight();
         int bytes = 0;
         for (int i = 0; i < batches.size(); i++) {
             bytes += batches.get(i).sizeBytes();

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.log.Slice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,6 +29,10 @@ final class MemberAdmission {
     /** Only one slice can be logged under these, so one answer settles every copy and rival. */
     private record Position(PublisherId publisher, int partition, long firstSequence) {
         Position(SliceHeader slice) {
+            this(slice.publisher(), slice.partition(), slice.firstSequence());
+        }
+
+        Position(Slice slice) {
             this(slice.publisher(), slice.partition(), slice.firstSequence());
         }
     }
@@ -118,7 +123,7 @@ final class MemberAdmission {
             return false;
         }
         var loan = queue.new Loan(costOf(slice), nowMicros);
-        underWay.computeIfAbsent(new Position(slice.submission().header()), _ -> new ArrayList<>(1))
+        underWay.computeIfAbsent(new Position(slice.submission().slice()), _ -> new ArrayList<>(1))
                 .add(loan);
         heldBytes += loan.costBytes;
         admittedAtMicros = nowMicros;
@@ -183,7 +188,7 @@ final class MemberAdmission {
         line.add(new Place(queue, queue.heldBytes > 0, queue.next().atMicros()));
     }
 
-    void onCertified(SliceHeader slice) {
+    void onCertified(Slice slice) {
         List<Loan> loans = underWay.isEmpty() ? null : underWay.remove(new Position(slice));
         if (loans == null) {
             return;

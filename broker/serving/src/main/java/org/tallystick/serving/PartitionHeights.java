@@ -33,7 +33,9 @@ final class PartitionHeights {
     }
 
     void raise(int partition, long height) {
-        byPartition.put(partition, Math.max(byPartition.get(partition), height));
+        if (height > byPartition.get(partition)) {
+            byPartition.put(partition, height);
+        }
     }
 
     PartitionHeights copy() {

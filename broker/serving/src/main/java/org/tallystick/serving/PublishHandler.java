@@ -36,6 +36,10 @@ final class PublishHandler {
     private final AppId app;
     private final Set<PublisherId> publishers = new LinkedHashSet<>();
 
+
+    /** One of those, unless it is null. */
+    private @Nullable PublisherId lastPublisher;
+
     private int forgeries;
     private boolean isPaused;
 
@@ -85,8 +89,9 @@ final class PublishHandler {
     }
 
     private @Nullable Refusal submit(Submission submission) {
-        PublisherId publisher = submission.header().publisher();
-        if (!publisher.app().equals(app)) {
+        PublisherId publisher = submission.slice().publisher();
+        boolean isKnown = publisher.equals(lastPublisher) || publishers.contains(publisher);
+        if (!isKnown && !publisher.app().equals(app)) {
             return Refusal.NOT_AUTHENTIC;
         }
         if (session.isRevoked()) {
@@ -95,15 +100,16 @@ final class PublishHandler {
         if (shard.standing != Standing.CURRENT) {
             return Refusal.UNAVAILABLE;
         }
-        if (!publishers.contains(publisher)) {
+        if (!isKnown) {
             if (!makeRoomFor(publisher)) {
                 return Refusal.BUSY;
             }
             publishers.add(publisher);
             shard.acknowledgements.add(publisher, session);
         }
+        lastPublisher = publisher;
         SliceVerdict sliceVerdict = shard.inspector.inspect(
-                submission, shard.heights.checksSignatures(submission.header().partition()));
+                submission, shard.heights.checksSignatures(submission.slice().partition()));
         if (sliceVerdict instanceof AuthenticSlice slice) {
             return shard.admission.offer(admissionQueue, slice) ? null : Refusal.BUSY;
         }
@@ -131,6 +137,7 @@ final class PublishHandler {
         if (!oldest.isNamed()) {
             // The new one takes over its part of the share.
             publishers.remove(oldest);
+            lastPublisher = null;
             shard.acknowledgements.remove(oldest, session);
         }
         return !oldest.isNamed();
@@ -141,6 +148,7 @@ final class PublishHandler {
             session.quota.release(MemoryQuotas.PUBLISHER_ID_BYTES);
         }
         publishers.remove(publisher);
+        lastPublisher = null;
         shard.acknowledgements.remove(publisher, session);
     }
 

@@ -29,7 +29,7 @@ final class RecentSlices {
     private long added;
 
     void add(SliceProof logged) {
-        if (++added > entries.length && entries.length < MAX_ENTRIES) {
+        if (++added > entries.length / GROWTH && entries.length < MAX_ENTRIES) {
             entries = new long[GROWTH * entries.length];
         }
         SliceHeader slice = logged.header();

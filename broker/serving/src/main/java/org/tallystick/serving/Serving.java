@@ -197,35 +197,43 @@ public final class Serving {
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
-        admission.onTurn(turn);
         boolean hasNews = turn.sizeBytes > 0;
+        // The first shard that gets the turn also gives its credits back, which spares this thread a look at every slice.
+        boolean isAdmissionTold = false;
         for (Mailbox mailbox : mailboxes) {
             if (mailbox.hasMissedTurns) {
                 restartIfDrained(mailbox);
             } else if (hasNews) {
-                post(mailbox, turn);
+                isAdmissionTold |= post(mailbox, turn, !isAdmissionTold);
             }
+        }
+        if (!isAdmissionTold && (hasNews || admission.isAwaited())) {
+            admission.onTurn(turn);
         }
         if (hasNews) {
             if (turn.records > 0) {
                 certifiedRecords += turn.records;
-                latestBatchMillis =
-                        turn.announcements.getLast().batches.getLast().header().timeMillis();
+                latestBatchMillis = turn.batches[turn.batchCount - 1].timeMillis();
             }
             turn = new TurnOutput();
         }
     }
 
-    private static void post(Mailbox mailbox, TurnOutput turn) {
+    /** Returns false if the shard is too far behind. */
+    private boolean post(Mailbox mailbox, TurnOutput output, boolean tellsAdmission) {
         if (mailbox.backlogBytes.get() > MAX_BACKLOG_BYTES) {
             mailbox.hasMissedTurns = true;
-            return;
+            return false;
         }
-        mailbox.backlogBytes.addAndGet(turn.sizeBytes);
+        mailbox.backlogBytes.addAndGet(output.sizeBytes);
         mailbox.shard.thread.execute(() -> {
-            mailbox.backlogBytes.addAndGet(-turn.sizeBytes);
-            mailbox.shard.onTurn(turn);
+            mailbox.backlogBytes.addAndGet(-output.sizeBytes);
+            if (tellsAdmission) {
+                admission.onTurn(output);
+            }
+            mailbox.shard.onTurn(output);
         });
+        return true;
     }
 
     private void restartIfDrained(Mailbox mailbox) {

@@ -113,16 +113,18 @@ public final class Shard {
     void onTurn(TurnOutput turn) {
         readClock();
         boolean mayAnswer = mayAnswer();
-        for (int i = 0, count = turn.announcements.size(); i < count; i++) {
+        for (int i = 0; i < turn.batchCount; i++) {
             int partition = turn.partitions[i];
-            heights.raise(partition, turn.lastHeights[i]);
-            owedHeights.onAnnounced(partition);
-            if (subscriptionIndex.hasSubscribers(partition)) {
-                subscriptionIndex.onCertified(turn.announcements.get(i));
+            if (turn.endsAnAnnouncement(i)) {
+                heights.raise(partition, turn.heights[i]);
+                owedHeights.onAnnounced(partition);
+                if (subscriptionIndex.hasSubscribers(partition)) {
+                    subscriptionIndex.onCertified(turn.announcementOf(i));
+                }
             }
-            if (mayAnswer && acknowledgements.mayAwait(turn.publisherHashes[i])) {
-                acknowledgements.onCertified(turn.announcements.get(i));
-            }
+        }
+        if (mayAnswer) {
+            acknowledgements.onCertified(turn);
         }
         for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);

@@ -63,7 +63,7 @@ final class DeliveryJoiner implements Network.Receiver {
     /** A range that breaks the chain stays apart, since it may be the evidence of a fork. */
     private static boolean canJoin(CertifiedRange before, CertifiedRange next) {
         return before.batches().size() + next.batches().size() <= Limits.MAX_RANGE_BATCHES
-                && before.last().head().isFollowedBy(next.first().header());
+                && next.first().follows(before.last());
     }
 
     private void release() {

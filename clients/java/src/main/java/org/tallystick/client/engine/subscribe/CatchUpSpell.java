@@ -32,8 +32,8 @@ final class CatchUpSpell {
     }
 
     void onDelivered(CertifiedRange range, long nowMicros) {
-        onProven(range.last().header().timeMillis());
-        long ageMicros = (newestMillis - range.first().header().timeMillis()) * Scheduler.MILLIS;
+        onProven(range.last().timeMillis());
+        long ageMicros = (newestMillis - range.first().timeMillis()) * Scheduler.MILLIS;
         if (nowMicros < endsAtMicros && ageMicros > SLOW_RETRY_MICROS) {
             endsAtMicros = nowMicros + SLOW_RETRY_MICROS;
         }

@@ -169,7 +169,11 @@ public final class Cursor {
 
     /** Whether the log up to this head holds nothing that is wanted. */
     private boolean wantsNothingUpTo(ChainHead other) {
-        return other.nextOffset() <= nextOffset || other.timeMillis() < fromTimeMillis;
+        return wantsNothingUpTo(other.nextOffset(), other.timeMillis());
+    }
+
+    private boolean wantsNothingUpTo(long endOffset, long timeMillis) {
+        return endOffset <= nextOffset || timeMillis < fromTimeMillis;
     }
 
     private void pin(ChainHead proven, long provenInView) {
@@ -451,7 +455,7 @@ public final class Cursor {
         // P2: each batch names the hash of the one before, so offsets have no gaps and all subscribers see one history.
         if (next < batches.size()
                 && head != null
-                && !head.isFollowedBy(batches.get(next).header())) {
+                && !batches.get(next).follows(head)) {
             throw divergedIn(recovery, positionAfter(head));
         }
         lastRecovery = Math.max(lastRecovery, recovery);
@@ -459,7 +463,7 @@ public final class Cursor {
             return null;
         }
         // Offsets and times never fall, so all that follows the first wanted batch is wanted too.
-        while (next < batches.size() && wantsNothingUpTo(batches.get(next).head())) {
+        while (next < batches.size() && wantsNothingUpTo(batches.get(next).nextOffset(), batches.get(next).timeMillis())) {
             next++;
         }
         MessageIterator wanted = next == batches.size()
@@ -476,7 +480,7 @@ public final class Cursor {
         ChainHead last = batches.get(batches.size() - 1).head();
         int lastWithMessages = batches.size() - 1;
         while (lastWithMessages > 0
-                && batches.get(lastWithMessages - 1).header().nextOffset() == last.nextOffset()) {
+                && batches.get(lastWithMessages - 1).nextOffset() == last.nextOffset()) {
             lastWithMessages--;
         }
         if (lastWithMessages < batches.size() - 1) {

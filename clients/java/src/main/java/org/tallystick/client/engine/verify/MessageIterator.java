@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import org.tallystick.ledger.log.ChainHead;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -9,7 +10,6 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.Roster;
 
 /** Makes the messages of verified batches one at a time, so that those not yet wanted take no more room than they came in. */
@@ -26,6 +26,7 @@ public final class MessageIterator {
     private int recordIndex;
     private List<ByteBuffer> records = List.of();
     private long offset;
+    private @Nullable ChainHead head;
 
     MessageIterator(
             Roster roster,
@@ -39,7 +40,7 @@ public final class MessageIterator {
         this.name = name;
         this.batches = batches;
         this.batchIndex = firstBatch;
-        this.offset = batches.get(firstBatch).header().firstOffset();
+        this.offset = batches.get(firstBatch).firstOffset();
         this.fromOffset = fromOffset;
         this.source = source;
         this.viewAtHeight = viewAtHeight;
@@ -49,12 +50,15 @@ public final class MessageIterator {
     public @Nullable Message next() {
         while (batchIndex < batches.size()) {
             Batch batch = batches.get(batchIndex);
-            if (sliceIndex == batch.slices().size()) {
+            if (sliceIndex == batch.sliceCount()) {
                 batchIndex++;
                 sliceIndex = 0;
                 continue;
             }
-            Slice slice = batch.slices().get(sliceIndex);
+            Slice slice = batch.slice(sliceIndex);
+            if (head == null || head.height() != batch.height()) {
+                head = batch.head();
+            }
             if (recordIndex == 0) {
                 records = slice.records().views();
             }
@@ -65,16 +69,16 @@ public final class MessageIterator {
             }
             if (offset++ >= fromOffset) {
                 return message(
-                        new Position(name, offset, batch.head(), viewAtHeight.applyAsLong(batch.height())),
-                        batch.header().epoch(),
-                        slice.header(),
+                        new Position(name, offset, head, viewAtHeight.applyAsLong(batch.height())),
+                        batch.epoch(),
+                        slice,
                         index);
             }
         }
         return null;
     }
 
-    private Message message(Position after, int epoch, SliceHeader slice, int index) {
+    private Message message(Position after, int epoch, Slice slice, int index) {
         return new Message(
                 after, slice.publisher(), roster, epoch, slice.firstSequence() + index, records.get(index), source);
     }

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.verify;
 
+import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.roster.Roster;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -24,9 +26,10 @@ public final class ReceiptFactory {
 
     private int rekeyedIn;
 
-    // A slice's receipts are made one after another.
-    private @Nullable SliceProof lastSlice;
-    private @Nullable Provenance lastProvenance;
+    /** The last receipt's. Most publishers keep to one topic, whose receipts have the same while these do not change. */
+    private record Shared(Provenance provenance, Roster roster, int fromPartition, int toPartition) {}
+
+    private @Nullable Shared last;
 
     public ReceiptFactory(TrustedRoster trusted) {
         this.trusted = trusted;
@@ -39,6 +42,7 @@ public final class ReceiptFactory {
             catalog.placements()
                     .prove(topic.firstPartition())
                     .ifPresent(proof -> byFirstPartition.put(proof.placement().firstPartition(), proof));
+            last = null;
         }
     }
 
@@ -62,13 +66,19 @@ public final class ReceiptFactory {
     @SuppressWarnings("ReferenceEquality")
     public Receipt make(LoggedRecord logged) {
         SliceProof slice = logged.slice;
-        if (slice != lastSlice || lastProvenance == null) {
-            int partition = slice.header().partition();
+        int partition = slice.header().partition();
+        Shared shared = last;
+        if (shared == null || shared.roster != trusted.roster() || partition < shared.fromPartition || partition >= shared.toPartition) {
             PlacementProof proof = Objects.requireNonNull(proofOf(partition));
-
-            lastSlice = slice;
-            lastProvenance = Provenance.of(trusted.roster(), proof, partition).recent();
+            Placement placement = proof.placement();
+            boolean hasOneGroup = placement.groups().size() == 1;
+            shared = new Shared(
+                    Provenance.of(trusted.roster(), proof, partition).recent(),
+                    trusted.roster(),
+                    hasOneGroup ? placement.firstPartition() : partition,
+                    hasOneGroup ? placement.firstPartition() + placement.partitionCount() : partition + 1);
+            last = shared;
         }
-        return new Receipt(lastProvenance, logged.bytes, logged.path, slice);
+        return new Receipt(shared.provenance, logged.bytes, logged.path, slice);
     }
 }

@@ -520,7 +520,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         expectsLateRefusals = false;
         ownsNumbers = true;
         nextSequence = Math.max(nextSequence, slice.header.nextSequence());
-        MerkleTree tree = slice.messages.size() == 1 ? null : new MerkleTree(slice.records.hashes());
+        MerkleTree tree = slice.messages.size() == 1 ? null : slice.records.tree();
         for (int i = 0; i < slice.messages.size(); i++) {
             M message = slice.messages.get(i);
             MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
