@@ -1,12 +1,11 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.log.Batch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.wire.ToClient;
 
 /** Knows where each publisher has published, and tells those connections as soon as a slice of it is certified. */
@@ -63,7 +62,8 @@ final class Acknowledgements {
     private void acknowledge(Announcement announcement, Batch batch, int slice) {
         List<Session> waiting = sessions.get(batch.slice(slice).publisher());
         if (waiting != null) {
-            var logged = ToClient.Logged.of(announcement.range(), (int) (batch.height() - announcement.firstHeight), slice);
+            var logged =
+                    ToClient.Logged.of(announcement.range(), (int) (batch.height() - announcement.firstHeight), slice);
             waiting.forEach(session -> session.acknowledge(logged));
             recent.add(logged.proof());
             servingCounters.slicesAcknowledged.increment();

@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.log.Slice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.serving.AdmissionQueue.Loan;
 

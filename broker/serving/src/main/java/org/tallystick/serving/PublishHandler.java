@@ -36,7 +36,6 @@ final class PublishHandler {
     private final AppId app;
     private final Set<PublisherId> publishers = new LinkedHashSet<>();
 
-
     /** One of those, unless it is null. */
     private @Nullable PublisherId lastPublisher;
 

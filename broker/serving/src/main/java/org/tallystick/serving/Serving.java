@@ -198,7 +198,8 @@ public final class Serving {
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
         boolean hasNews = turn.sizeBytes > 0;
-        // The first shard that gets the turn also gives its credits back, which spares this thread a look at every slice.
+        // The first shard that gets the turn also gives its credits back, which spares this thread a look at every
+        // slice.
         boolean isAdmissionTold = false;
         for (Mailbox mailbox : mailboxes) {
             if (mailbox.hasMissedTurns) {

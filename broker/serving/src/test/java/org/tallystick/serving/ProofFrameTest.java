@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -30,7 +30,9 @@ class ProofFrameTest {
 
         List<ToClient> read = ByteReader.decode(bytes, ProofFrame::messagesOf);
 
-        assertThat(read).map(Encodable::encode).containsExactlyElementsOf(parts.stream().map(Encodable::encode).toList());
+        assertThat(read)
+                .map(Encodable::encode)
+                .containsExactlyElementsOf(parts.stream().map(Encodable::encode).toList());
         assertThat(((ToClient.Logged) read.get(1)).proof().batch().certificate().votes())
                 .isSameAs(((ToClient.Deliver) read.get(0)).range().certificate().votes());
         int apart = parts.stream().mapToInt(part -> part.encode().length).sum();
@@ -56,7 +58,8 @@ class ProofFrameTest {
 
     private CertifiedRange rangeOf(Submission submission) {
         QuorumProof certificate = node.attestation(submission);
-        var genesis = ChainHead.genesis(new Digest(1, 2, 3, 4), submission.header().partition());
+        var genesis =
+                ChainHead.genesis(new Digest(1, 2, 3, 4), submission.header().partition());
         return new CertifiedRange(List.of(Batch.after(genesis, 0, 0, 0, 0, List.of(submission.slice()))), certificate);
     }
 }

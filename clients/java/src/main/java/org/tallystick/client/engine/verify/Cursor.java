@@ -453,9 +453,7 @@ public final class Cursor {
             next++;
         }
         // P2: each batch names the hash of the one before, so offsets have no gaps and all subscribers see one history.
-        if (next < batches.size()
-                && head != null
-                && !batches.get(next).follows(head)) {
+        if (next < batches.size() && head != null && !batches.get(next).follows(head)) {
             throw divergedIn(recovery, positionAfter(head));
         }
         lastRecovery = Math.max(lastRecovery, recovery);
@@ -463,7 +461,9 @@ public final class Cursor {
             return null;
         }
         // Offsets and times never fall, so all that follows the first wanted batch is wanted too.
-        while (next < batches.size() && wantsNothingUpTo(batches.get(next).nextOffset(), batches.get(next).timeMillis())) {
+        while (next < batches.size()
+                && wantsNothingUpTo(
+                        batches.get(next).nextOffset(), batches.get(next).timeMillis())) {
             next++;
         }
         MessageIterator wanted = next == batches.size()
@@ -479,8 +479,7 @@ public final class Cursor {
         gapFromOffset = wanted == null ? gapFromOffset : 0;
         ChainHead last = batches.get(batches.size() - 1).head();
         int lastWithMessages = batches.size() - 1;
-        while (lastWithMessages > 0
-                && batches.get(lastWithMessages - 1).nextOffset() == last.nextOffset()) {
+        while (lastWithMessages > 0 && batches.get(lastWithMessages - 1).nextOffset() == last.nextOffset()) {
             lastWithMessages--;
         }
         if (lastWithMessages < batches.size() - 1) {

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.verify;
 
-import org.tallystick.ledger.log.ChainHead;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -9,6 +8,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
 

@@ -1,7 +1,5 @@
 package org.tallystick.client.engine.verify;
 
-import org.tallystick.ledger.governance.Placement;
-import org.tallystick.ledger.roster.Roster;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -9,10 +7,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.Provenance;
 
 /** Makes all of a client's receipts. Those of one topic share one proof of its placement, so a receipt is only a few references. */
@@ -68,7 +68,10 @@ public final class ReceiptFactory {
         SliceProof slice = logged.slice;
         int partition = slice.header().partition();
         Shared shared = last;
-        if (shared == null || shared.roster != trusted.roster() || partition < shared.fromPartition || partition >= shared.toPartition) {
+        if (shared == null
+                || shared.roster != trusted.roster()
+                || partition < shared.fromPartition
+                || partition >= shared.toPartition) {
             PlacementProof proof = Objects.requireNonNull(proofOf(partition));
             Placement placement = proof.placement();
             boolean hasOneGroup = placement.groups().size() == 1;
