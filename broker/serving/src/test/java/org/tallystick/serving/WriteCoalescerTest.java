@@ -54,9 +54,12 @@ class WriteCoalescerTest {
     void anAcknowledgementNeverWaitsAndTakesHeldDeliveriesAlong() {
         FakeClient last = subscribers(WriteCoalescer.BURST_WRITES).getLast();
         Submission slice = node.slice(node.bank, 2, 0, "release");
+        certifyOne();
         last.publish(slice);
-        certifyOne();
-        certifyOne();
+        node.certify(node.slice(node.customs, 1, 0, "held"));
+        node.runShard();
+        assertThat(last.heightsDelivered(1)).containsExactly(1L);
+
         node.certify(slice);
         node.runShard();
 
