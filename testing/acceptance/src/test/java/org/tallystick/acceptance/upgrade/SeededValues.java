@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.upgrade;
 
+import org.tallystick.ledger.wire.ProofFrame;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
@@ -93,6 +94,7 @@ final class SeededValues {
             case "InclusionProof" -> new InclusionProof(2, 3, List.of(of(Digest.class)));
             case "Logged" ->
                 ToClient.Logged.of(new CertifiedRange(List.of(batchOfSlices()), of(QuorumProof.class)), 0, 1);
+            case "ProofFrame" -> proofFrame();
             case "Slice" -> slice(of(Integer.class));
             case "Batch" -> batch();
             case "Envelope" -> envelope();
@@ -101,6 +103,11 @@ final class SeededValues {
             case "Votes" -> Votes.of(List.of(of(SignedVote.class)));
             default -> plain.isSealed() ? oneKindOf(plain) : construct(plain);
         };
+    }
+
+    private ProofFrame proofFrame() {
+        var range = new CertifiedRange(List.of(batchOfSlices()), of(QuorumProof.class).bare());
+        return new ProofFrame(List.of(new ToClient.Deliver(range), ToClient.Logged.of(range, 0, 1)));
     }
 
     private Object collectionOf(ParameterizedType type) {
