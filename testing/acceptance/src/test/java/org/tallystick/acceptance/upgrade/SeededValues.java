@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.upgrade;
 
-import org.tallystick.ledger.wire.ProofFrame;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
@@ -47,6 +46,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.ToClient;
 
 /** Makes up a value of any type from a seed, by calling constructors until they accept their arguments. */
@@ -106,7 +106,8 @@ final class SeededValues {
     }
 
     private ProofFrame proofFrame() {
-        var range = new CertifiedRange(List.of(batchOfSlices()), of(QuorumProof.class).bare());
+        var range = new CertifiedRange(
+                List.of(batchOfSlices()), of(QuorumProof.class).bare());
         return new ProofFrame(List.of(new ToClient.Deliver(range), ToClient.Logged.of(range, 0, 1)));
     }
 
