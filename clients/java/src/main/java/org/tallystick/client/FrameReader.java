@@ -4,6 +4,7 @@ import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -128,13 +130,13 @@ final class FrameReader implements ConnectionHandler {
 
     private Consumer<Network.Receiver> decode(Connection connection, ByteBuffer payload, boolean checksAhead) {
         try {
-            ToClient message = ByteReader.decode(payload, ToClient::read);
-            CertifiedRange range = checksAhead ? rangeIn(message) : null;
+            List<ToClient> messages = ByteReader.decode(payload, ProofFrame::messagesOf);
+            CertifiedRange range = checksAhead ? rangeIn(messages.get(0)) : null;
             if (range != null) {
                 BatchHeader last = range.last().header();
                 new Verifier(roster.get(), proofs).verifyQuorum(last.group(), range.certificate(), last.epoch());
             }
-            return engine -> engine.onMessage(message);
+            return engine -> messages.forEach(engine::onMessage);
         } catch (MalformedException | InvalidProofException e) {
             if (e instanceof MalformedException problem && connection.excuses(problem)) {
                 return engine -> engine.onClosed(
