@@ -9,6 +9,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -104,7 +105,7 @@ final class FakeClient implements ClientLink {
 
     @Override
     public void flush() {
-        unflushed.forEach(reply -> inbox.add(ByteReader.decode(reply.bytes(), ToClient::read)));
+        unflushed.forEach(reply -> inbox.addAll(ByteReader.decode(reply.bytes(), ProofFrame::messagesOf)));
         writes += unflushed.isEmpty() ? 0 : 1;
         replies.addAll(unflushed);
         unflushed.clear();
