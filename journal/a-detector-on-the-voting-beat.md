@@ -12,4 +12,11 @@ All ask for new views once q members report it missing.
 **What it broke.** A beat often follows a sync at once, when a node's strain is at its lowest, so a lone leader on slow disks was accused. A heartbeat out of turn now never lowers the strain.
 A pause of 150 ms used to cost a leader nothing, and now costs it its partitions for 15 s.
 
-FIGURES
+**On real processes,** with the joint view change: seven nodes and the clients on twelve crowded cores, 6,000 partitions, 5,000 messages a second, one run each.
+
+| Slowest message, ms | One frozen | Its return | Two frozen | Their return |
+|---|---|---|---|---|
+| Before | 615 | 373 | 356 | 432 |
+| Now | 315 | 390 | 346 | 189 |
+
+That run had a false alarm while the nodes were cold, and another in a collector's pause. So the 80 ms now also grow to the expected delay, which rises when f + 1 nodes are short of CPU.

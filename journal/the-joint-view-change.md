@@ -12,7 +12,13 @@ of those starts from its own head. That is the base that the old proof already a
 The simulator's strictest invariant, that no honest replica ever prepares against f + 1 honest COMMITs, holds unchanged. With the planned design it would have had to be weakened to quorums.
 The price is that the cost still grows with the partitions.
 
-FIGURES
+| Seven replicas in memory, 857 partitions moved | Before | Now |
+|---|---|---|
+| Frames; bytes | 180; 11.8 MB | 60; 0.9 MB |
+| Allocation in each node | 16 MB | 3.1 MB |
+| CPU of each node, warm; the first time | 28 ms; 62 ms | 17 ms; 42 ms |
+
+The two columns were measured on different days, on a busy machine. The guess had been 5 ms. A fifth of what is left is hashing the statements, and most of the rest is cache misses.
 
 **What the model says.** With `HEAD_START` it is safe in all 7.7 million states of three views, one height and a lost disk, in any order. Each of three weaker rules forks the log.
 The model has no changes of keys and no recoveries. There the short way is closed instead: no height is stated before the rekey checkpoint, and nobody starts from a head below a recovery's base. The seeds mix it with both.

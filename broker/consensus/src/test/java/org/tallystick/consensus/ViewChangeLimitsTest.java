@@ -77,11 +77,6 @@ class ViewChangeLimitsTest {
                         ask -> LeaderSchedule.leader(ask.partition(), ask.view(), MEMBERS), Collectors.counting()));
     }
 
-    private void stopTheLeader() {
-        leader.isUp = false;
-        group.runFor(2 * SECOND);
-    }
-
     /** The others still hear it, so the home is left to its own timers. */
     private void hideTheLeaderFromTheHome() {
         leader.reaches = (to, _) -> to != HOME;
