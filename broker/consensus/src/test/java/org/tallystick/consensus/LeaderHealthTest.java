@@ -204,11 +204,13 @@ class LeaderHealthTest {
 
     @Test
     void aLeaderWhoseProposalsStallForAMomentKeepsItsPartitions() {
+        long[] accused = accusations();
         delay(leader, 150 * MILLISECOND, (_, message) -> message instanceof Proposal);
         trade(1);
         leader.reaches = (_, _) -> true;
         trade(SECOND);
 
+        assertThat(accused[0]).isZero();
         assertThat(home.replica.status().leaderChanges()).isZero();
     }
 
