@@ -1,5 +1,9 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.log.Slice;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.tallystick.ledger.proof.Bundle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -157,6 +161,9 @@ public final class Replica {
     /** The members that have answered from a group above. */
     private final BitSet ancestorsHeard = new BitSet();
 
+    /** Local clients' slices of this turn. */
+    private final List<AuthenticSlice> submissions = new ArrayList<>();
+
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
     private long governanceFollowedUp;
@@ -220,7 +227,7 @@ public final class Replica {
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
         requestTimers = new RequestTimers(
-                env, backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
+                env, partitions.all(), backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
         proposer =
                 new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
@@ -270,14 +277,31 @@ public final class Replica {
         return shutdown.proceed();
     }
 
-    /** A slice from a client of this node. Without a quorum in reach it is refused (P5), and so it is while its app may have been revoked unseen. */
+    /** A slice from a client of this node. It is taken at the end of the turn. */
     public void onSubmission(AuthenticSlice slice) {
+        submissions.add(slice);
+    }
+
+    /** Without a quorum in reach a slice is refused (P5), and so it is while its app may have been revoked unseen. */
+    private void takeSubmissions() {
         boolean isJustBack =
                 governanceFetcher != null && governanceFetcher.parentCheck().isJustBack();
-        if (peers.standing() == Standing.CURRENT && !isJustBack) {
-            requests.add(slice, env.self());
-        } else {
-            env.effects().refused(slice.submission().header(), Refusal.UNAVAILABLE);
+        prefetchFor(submissions);
+        for (AuthenticSlice slice : submissions) {
+            if (peers.standing() == Standing.CURRENT && !isJustBack) {
+                requests.add(slice, env.self());
+            } else {
+                env.effects().refused(slice.submission().header(), Refusal.UNAVAILABLE);
+            }
+        }
+        submissions.clear();
+    }
+
+    private void prefetchFor(List<AuthenticSlice> slices) {
+        if (slices.size() > 1) {
+            var contents = new ArrayList<Slice>(slices.size());
+            slices.forEach(slice -> contents.add(slice.submission().slice()));
+            core.prefetchFor(contents);
         }
     }
 
@@ -295,21 +319,25 @@ public final class Replica {
         badSignatures.raise(inspected);
         switch (inspected.message()) {
             case Relay relay -> {
+                prefetchFor(inspected.slices());
                 inspected.slices().forEach(slice -> requests.add(slice, sender));
                 if (!relay.isLate()) {
-                    relay.submissions()
-                            .forEach(each ->
-                                    partitions.ifHosted(each.slice().header().partition(), pacemaker::onRelayed));
+                    Consumer<Partition> onRelayed = pacemaker::onRelayed;
+                    relay.submissions().forEach(each -> partitions.ifHosted(each.slice().partition(), onRelayed));
                 }
             }
             case BadSignature _ -> {}
             case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
-                for (Proposal.Entry entry : proposal.entries()) {
-                    partitions.ifHosted(entry.batch().partition(), in -> locks.onProposed(sender, in, entry.view()));
-                }
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
+                Bundle bundle = proposal.bundle();
+                for (int i = 0; i < bundle.size(); i++) {
+                    Partition partition = partitions.get(bundle.partitionAt(i));
+                    if (partition != null) {
+                        locks.onProposed(sender, partition, bundle.viewAt(i));
+                    }
+                }
             }
             case Envelope envelope -> core.onEnvelope(envelope);
             case Heartbeat heartbeat -> {
@@ -432,10 +460,13 @@ public final class Replica {
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
+        takeSubmissions();
         deferred.resume();
         requests.takeUpWhatWaits();
         followUpChanges();
         if (clock.now >= nextTickAt()) {
+            core.timeRoundsFrom(clock.now - RequestTimers.UNTIMED_MICROS);
+            followUpChanges();
             tick();
             followUpChanges();
         }
@@ -452,7 +483,7 @@ public final class Replica {
     }
 
     private long nextTickAt() {
-        return requestTimers.isIdle() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
+        return requestTimers.isIdle() && !core.hasUntimedRounds() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
     }
 
     private void tick() {
@@ -746,14 +777,14 @@ public final class Replica {
             Checkpoint checkpoint = batch.checkpoint();
             if (checkpoint != null
                     && partition.chain.dropsRecords(checkpoint)
-                    && !partition.isDeletedAt(batch.header().governanceHeight())
+                    && !partition.isDeletedAt(batch.governanceHeight())
                     && !mayPrepareTrims()) {
                 hasHeldATrim = true;
                 return false;
             }
             return disk.space().mayPrepare(batch)
                     && (checkpoint != null
-                            || mayPrepareRecords(partition, batch.header().governanceHeight()))
+                            || mayPrepareRecords(partition, batch.governanceHeight()))
                     && diskShares.mayPrepare(batch)
                     && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }
@@ -811,18 +842,18 @@ public final class Replica {
         public void onCertified(Partition partition, List<Batch> batches) {
             certifiedBatches += batches.size();
             requests.onCertified(partition, batches);
-            timeout.timesOf(partition).onCertificate(clock.now, batches);
+            requestTimers.onCertified(partition, batches);
             heartbeats.announce(partition);
         }
 
         @Override
         public long prefetch(Partition partition) {
-            return requestTimers.prefetch(partition);
+            return timeout.timesOf(partition).prefetch() + requests.prefetch(partition);
         }
 
         @Override
-        public void onLiveBatch(int leader, Batch batch) {
-            quotas.onLogged(batch, leader);
+        public void onLiveBatches(int leader, List<Batch> batches) {
+            quotas.onLogged(batches, leader);
         }
 
         @Override

@@ -71,8 +71,8 @@ class RenewedRowsTest {
         log(batch(slice(FIRST, 0)));
 
         sequences.back(batch(slice(SECOND, 0)));
-        assertThat(sequences.certified(id(0, FIRST)).nextSequence()).isOne();
-        assertThat(sequences.certified(id(0, SECOND)).nextSequence()).isZero();
+        assertThat(sequences.certified(id(0, FIRST).rowKey()).nextSequence()).isOne();
+        assertThat(sequences.certified(id(0, SECOND).rowKey()).nextSequence()).isZero();
         sequences.giveUpBacked();
 
         assertThat(sequences.firstExpiryMillis()).isEqualTo(FIRST);

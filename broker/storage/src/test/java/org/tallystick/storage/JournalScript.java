@@ -177,7 +177,7 @@ final class JournalScript {
                     random));
             sequences.put(
                     SampleRecords.publisher(publisher).rowKey(),
-                    SequenceState.after(slices.getLast().header()));
+                    SequenceState.after(slices.getLast()));
         }
         for (int row = 1; log.height() == 0 && row <= idleRows; row++) {
             slices.add(SampleRecords.slice(

@@ -26,8 +26,8 @@ final class BatchRules {
     /** What fails here may pass later. A batch must follow the tip, so offsets have no gaps (P2). */
     boolean isNext(Partition partition, Slot slot) {
         Chain chain = partition.chain;
-        return chain.tip().isFollowedBy(slot.batch.header())
-                && slot.batch.header().governanceHeight() <= partitions.governanceHeight()
+        return slot.batch.follows(chain.tip())
+                && slot.batch.governanceHeight() <= partitions.governanceHeight()
                 && !chain.awaitsGovernanceCertificate()
                 && chain.backsLessThan(Limits.MAX_RANGE_BATCHES, Limits.MAX_RANGE_BYTES - Limits.MAX_BATCH_BYTES)
                 && vetoes.hasRoomFor(partition, slot.proposer(), slot.batch);
@@ -36,27 +36,26 @@ final class BatchRules {
     /** What fails here is rejected for good. */
     boolean isValid(Partition partition, Slot slot) {
         Batch batch = slot.batch;
-        BatchHeader header = batch.header();
         long clock = slot.round.arrivedAtWallMillis;
-        if (header.governanceHeight() < Math.max(partition.createdAt, partitions.minGovernanceHeight())
-                || header.level() != partitions.catalog().levelFor(partition.id, header.governanceHeight())
+        if (batch.governanceHeight() < Math.max(partition.createdAt, partitions.minGovernanceHeight())
+                || batch.level() != partitions.catalog().levelFor(partition.id, batch.governanceHeight())
                 // Readers name a publisher's member by the batch's epoch (P10).
-                || header.epoch() != epochs.at(header.governanceHeight())
+                || batch.epoch() != epochs.at(batch.governanceHeight())
                 || (partition.id == Catalog.GOVERNANCE_PARTITION
                         && !(keepsEpochsApart(batch) && fitsShares(partition, batch)))) {
             return false;
         }
-        if (batch.checkpoint() != null) {
+        if (batch.isCheckpoint()) {
             return checkpoints.isValid(partition, batch, clock);
         }
         // Each slice comes from its publisher (P6), and carries that publisher's next sequence number (P4).
         return slot.isAdmitted
                 && !checkpoints.isResuming(partition)
                 && !(partition.checksSignatures && slot.hasTags)
-                && header.timeMillis() >= clock - toleranceMillis
-                && header.timeMillis()
+                && batch.timeMillis() >= clock - toleranceMillis
+                && batch.timeMillis()
                         <= Math.max(
-                                clock + toleranceMillis, partition.chain.tip().timeMillis())
+                                clock + toleranceMillis, partition.chain.tipMillis())
                 && partitions.rights().allowsAll(partition.restrictedTopic(), batch)
                 && vetoes.isWithinRates(slot.proposer(), batch)
                 && partition.isSignedForLastRecovery(batch)
@@ -67,12 +66,12 @@ final class BatchRules {
     private boolean fitsShares(Partition partition, Batch batch) {
         return batch.slices().stream()
                 .allMatch(
-                        partitions.governanceSharesFor(partition, batch.header().timeMillis()));
+                        partitions.governanceSharesFor(partition, batch.timeMillis()));
     }
 
     /** So of all the governance log's batches of one epoch, only the last can prove a change of the roster. */
     private boolean keepsEpochsApart(Batch batch) {
-        return batch.header().epoch() == partitions.catalog().roster().epoch()
+        return batch.epoch() == partitions.catalog().roster().epoch()
                 && (batch.slices().size() == 1 || batch.slices().stream().noneMatch(Enactment::isBarrier));
     }
 }

@@ -1,7 +1,7 @@
 package org.tallystick.consensus.core;
 
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.env.Effects;
@@ -17,6 +17,9 @@ import org.tallystick.ledger.proof.QuorumProof;
 
 /** All that follows from a quorum's proof, whether this replica assembled it or fetched it. */
 final class Certification {
+    /** The index of a certificate that has come without its bundle. */
+    private static final int FETCHED = -1;
+
     private final Partitions partitions;
     private final Epochs epochs;
     private final Eligibility eligibility;
@@ -37,13 +40,18 @@ final class Certification {
      * The only way to an acknowledgement or a delivery of what this group orders, so neither happens without a quorum's
      * attestations (P1, P5). The caller holds the path's batches and journals the certificate.
      */
-    void certify(Partition partition, List<Batch> path, Leaf leaf, Supplier<QuorumProof> certificate) {
-        partition.certify(path, new Lock(leaf, certificate));
-        if (partition.id == Catalog.GOVERNANCE_PARTITION) {
-            epochs.onCertified(path.getLast(), certificate);
+    void certify(Partition partition, List<Batch> path, Leaf leaf, IntFunction<QuorumProof> certificates, int index) {
+        partition.certify(path, leaf, certificates, index);
+        boolean isGovernance = partition.id == Catalog.GOVERNANCE_PARTITION;
+        if (isGovernance) {
+            epochs.onCertified(path.getLast(), () -> certificates.apply(index));
             path.forEach(partitions::applyGovernance);
         }
-        effects.certified(path, () -> new CertifiedRange(path, certificate.get()));
+        if (path.size() == 1 && index != FETCHED && !isGovernance) {
+            effects.certified(path.getFirst(), certificates, index);
+        } else {
+            effects.certified(path, () -> new CertifiedRange(path, certificates.apply(index)));
+        }
         listener.onCertified(partition, path);
     }
 
@@ -100,7 +108,7 @@ final class Certification {
         } else if (leaf.height() >= partition.certifiedHeight()
                 && leaf.outranks(partition.lock().leaf())) {
             groupCommit.record(new JournalRecord.Adopted(proof.bare()));
-            partition.raiseLock(Lock.of(proof));
+            partition.raiseLock(proof);
         }
         partition.markChanged();
         return true;
@@ -109,7 +117,8 @@ final class Certification {
     private void certifyFetched(Partition partition, List<Batch> path, QuorumProof certificate) {
         groupCommit.record(new JournalRecord.Adopted(certificate.bare()));
         noteLiveBatches(partition, path);
-        certify(partition, path, certificate.leaf(), () -> certificate);
+        certify(partition, path, certificate.leaf(), _ -> certificate, FETCHED);
+        partition.markChanged();
         // A certificate from after the last change of keys stands alone, so its anchor may be made up.
         if (certificate.anchor() != null && path.getLast().header().epoch() < epochs.lastRekeying()) {
             partition.abstainUpTo(certificate.leaf().view(), certificate.anchorLeaf());
@@ -129,11 +138,10 @@ final class Certification {
     /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */
     void noteLiveBatches(Partition partition, List<Batch> path) {
         long noted = -1;
-        for (int i = 0; i < partition.slots.size() && !path.isEmpty(); i++) {
-            Slot slot = partition.slots.get(i);
+        for (Slot slot : partition.slots()) {
             long index = slot.leaf.height() - path.getFirst().height();
             if (slot.isPrepared && index > noted && index < path.size() && slot.batch.isSameAs(path.get((int) index))) {
-                listener.onLiveBatch(slot.proposer(), slot.batch);
+                listener.onLiveBatches(slot.proposer(), List.of(slot.batch));
                 noted = index;
             }
         }

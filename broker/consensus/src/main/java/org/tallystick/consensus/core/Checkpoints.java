@@ -34,7 +34,7 @@ public final class Checkpoints {
      * Honest clocks did that, and the chain's time stands still until they have caught up with it (P8).
      */
     public long timeFor(Partition partition, long clockMillis) {
-        long chainMillis = partition.chain.tip().timeMillis();
+        long chainMillis = partition.chain.tipMillis();
         return chainMillis > clockMillis + 2 * toleranceMillis ? chainMillis : clockMillis;
     }
 
@@ -122,9 +122,9 @@ public final class Checkpoints {
     }
 
     private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis) {
-        long height = batch.header().governanceHeight();
+        long height = batch.governanceHeight();
         Retention retention = partition.retentionAt(height);
-        long time = batch.header().timeMillis();
+        long time = batch.timeMillis();
         Checkpoint proposed = Objects.requireNonNull(batch.checkpoint());
         Checkpoint due = next(partition, atTip, time, clockMillis, height);
         // A leader that may lack a decision must not trim, and its other checkpoints cannot wait for the parent group

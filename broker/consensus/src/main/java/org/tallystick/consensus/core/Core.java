@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.ledger.log.Slice;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class Core {
     private final Checkpoints checkpoints;
     private final Certification certification;
     private final Rounds rounds;
+    private final Prefetch prefetch;
     private final Ordering ordering;
     private final ViewChanges viewChanges;
     private final Amnesia amnesia;
@@ -78,7 +80,8 @@ public final class Core {
         certification = new Certification(partitions, epochs, shared, effects);
         rounds = new Rounds(seat.size());
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
-        ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
+        prefetch = new Prefetch(partitions, listener);
+        ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification, prefetch);
         viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
@@ -272,6 +275,20 @@ public final class Core {
         if (follower != null) {
             follower.confirmNoneLacking();
         }
+    }
+
+    /** A round needs no timer as long as it is young. Those that arrived by this time have their partitions looked at from now on. */
+    public void timeRoundsFrom(long arrivedBy) {
+        rounds.timeThoseFrom(arrivedBy);
+    }
+
+    public boolean hasUntimedRounds() {
+        return rounds.hasUntimed();
+    }
+
+    /** Only brings what it takes to judge these slices into the processor's cache. */
+    public void prefetchFor(List<Slice> slices) {
+        prefetch.forJudging(slices);
     }
 
     /** Shows the open slots of each peer's round that arrived by this time, once. */

@@ -14,12 +14,13 @@ public interface CoreListener {
         RECOVERY
     }
 
+    /** The core has the partition looked at again only if the core itself has work there. */
     void onCertified(Partition partition, List<Batch> batches);
 
-    /** A batch is about to be certified that this replica saw being proposed, and so has not met in catching up. */
-    void onLiveBatch(int leader, Batch batch);
+    /** Batches are certified in this step that this replica saw being proposed, and so has not met in catching up. */
+    void onLiveBatches(int leader, List<Batch> batches);
 
-    /** Reads what the listener keeps about a partition that is about to change: see {@link Prefetch}. The result means nothing. */
+    /** Reads what the listener keeps about a partition that is about to get a certificate: see {@link Prefetch}. The result means nothing. */
     default long prefetch(Partition partition) {
         return 0;
     }

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,10 @@ public final class GroupCommit {
     private final List<Statement> statements = new ArrayList<>();
     private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
     private List<JournalRecord> records = new ArrayList<>();
+
+    /** It follows the last of the records. */
+    private @Nullable LeafRun run;
+
     private long counter;
     private JournalRecord.Starts starts;
     private long flushesDone;
@@ -41,14 +46,39 @@ public final class GroupCommit {
         this.keyEpoch = keyEpoch;
     }
 
+    void recordHeld(Slot slot) {
+        waitingBytes += slot.batch.sizeBytes();
+        runFor(slot, Phase.PREPARE).addHeld(slot);
+    }
+
+    void recordPrepared(Slot slot) {
+        runFor(slot, Phase.PREPARE).addVoted(slot);
+    }
+
+    void recordCommitted(Slot slot) {
+        runFor(slot, Phase.ATTEST).addVoted(slot);
+    }
+
+    private LeafRun runFor(Slot slot, Phase phase) {
+        if (run == null || !run.mayTake(slot, phase)) {
+            endRun();
+            run = new LeafRun(slot.round, phase);
+        }
+        return run;
+    }
+
+    private void endRun() {
+        if (run != null) {
+            run.addRecordsTo(records);
+            run = null;
+        }
+    }
+
     void record(JournalRecord record) {
+        endRun();
         records.add(record);
         if (record instanceof JournalRecord.Held(Batch batch)) {
             waitingBytes += batch.sizeBytes();
-        } else if (record instanceof JournalRecord.Backed backed) {
-            for (int i = backed.held().nextSetBit(0); i >= 0; i = backed.held().nextSetBit(i + 1)) {
-                waitingBytes += backed.batches().get(i).sizeBytes();
-            }
         } else if (record instanceof JournalRecord.Adopted(QuorumProof proof)) {
             waitingBytes += proof.sizeBytes();
         } else if (record instanceof JournalRecord.Proven proven) {
@@ -114,7 +144,7 @@ public final class GroupCommit {
     }
 
     public boolean isEmpty() {
-        return !hasNews() && records.isEmpty() && witnessed.isEmpty();
+        return !hasNews() && records.isEmpty() && run == null && witnessed.isEmpty();
     }
 
     /** True once that flush or a later one has sent an envelope. Otherwise it sees to one, if need be with the counter alone. */
@@ -140,6 +170,7 @@ public final class GroupCommit {
     }
 
     Flush take(long wallMillis, int recovery) {
+        endRun();
         if (hasNews()) {
             signingFlush = flushesDone + 1;
             // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -32,6 +33,7 @@ final class Ordering {
     private final Certification certification;
     private final Prefetch prefetch;
     private final int quorum;
+    private final int oneHonest;
 
     Ordering(
             Partition.Shared shared,
@@ -41,7 +43,8 @@ final class Ordering {
             Rounds rounds,
             BatchRules rules,
             Vetoes vetoes,
-            Certification certification) {
+            Certification certification,
+            Prefetch prefetch) {
         this.shared = shared;
         this.clock = clock;
         this.effects = effects;
@@ -50,7 +53,8 @@ final class Ordering {
         this.rules = rules;
         this.vetoes = vetoes;
         this.certification = certification;
-        this.prefetch = new Prefetch(shared.listener());
+        this.prefetch = prefetch;
+        this.oneHonest = shared.seat().maxFaulty() + 1;
         this.quorum = shared.seat().quorum();
     }
 
@@ -74,8 +78,9 @@ final class Ordering {
             Partition partition =
                     Objects.requireNonNull(partitions.get(entry.batch().partition()));
             // If it could not back its own batch it would propose that height again. It asks for a fresh view instead.
-            if (!partition.chain.tip().hash().equals(entry.batch().hash())) {
+            if (!partition.chain.endsIn(entry.batch().hash())) {
                 partition.stopProposing();
+                partition.markChanged();
             }
         }
     }
@@ -88,10 +93,7 @@ final class Ordering {
         Batch inherited = partition.inherited();
         return shared.groupCommit().ensureSignedSince(partition.viewSyncedByFlush())
                 && (inherited == null
-                        ? entry.batch()
-                                .header()
-                                .parent()
-                                .equals(partition.chain.tip().hash())
+                        ? partition.chain.endsIn(entry.batch().parent())
                         : entry.batch().isSameAs(inherited));
     }
 
@@ -100,10 +102,11 @@ final class Ordering {
         if (rounds.get(proposal.bundle().id()) != null) {
             return;
         }
-        var round = new Round(shared.seat(), clock, proposer, proposal, admitted);
+        prefetch.forPreparing(proposal);
+        var round = new Round(shared.seat(), clock, proposer, proposal, admitted, partitions);
         rounds.open(round);
         round.forEachOpenSlot(this::place);
-        advance(round);
+        advance(round, round.slots);
     }
 
     /** The vote is the envelope's statement at {@code index}. */
@@ -118,7 +121,7 @@ final class Ordering {
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
         } else if (round.voteCount(vote.phase()).count(signed)) {
-            advance(round);
+            advance(round, round.slots);
         }
     }
 
@@ -128,10 +131,8 @@ final class Ordering {
             return;
         }
         partition.hasFinishedSlots = false;
-        List<Slot> slots = partition.slots;
-        while (!slots.isEmpty() && slots.getFirst().isClosed) {
-            slots.removeFirst();
-        }
+        partition.dropClosedFirstSlots();
+        List<Slot> slots = partition.slots();
         if (!slots.isEmpty()
                 && (partition.hasStuckSlots || slots.getFirst().leaf.height() <= partition.certifiedHeight())) {
             retryEach(partition);
@@ -140,16 +141,16 @@ final class Ordering {
 
     /** A replica that is catching up gets many leaves that cannot move, and must not go through them all for each one more. */
     private static boolean waitsBehindAGap(Partition partition) {
-        return !partition.slots.isEmpty()
-                && partition.slots.getFirst().leaf.view() == partition.view()
-                && partition.slots.getFirst().leaf.height() > partition.chain.tipHeight() + 1;
+        List<Slot> slots = partition.slots();
+        return !slots.isEmpty()
+                && slots.getFirst().leaf.view() == partition.view()
+                && slots.getFirst().leaf.height() > partition.chain.tipHeight() + 1;
     }
 
     private void retryEach(Partition partition) {
         partition.hasStuckSlots = false;
         long heldHeight = 0;
-        for (int i = 0; i < partition.slots.size(); i++) {
-            Slot slot = partition.slots.get(i);
+        for (Slot slot : List.copyOf(partition.slots())) {
             if (slot.leaf.height() > Math.max(heldHeight, partition.chain.tipHeight()) + 1
                     && slot.leaf.view() == partition.view()) {
                 // A replica that is behind has many of these, and none can move before its parent has.
@@ -159,19 +160,16 @@ final class Ordering {
             if (slot.isClosed) {
                 continue;
             }
-            if (slot.round.proposer == shared.seat().member() && slot.leaf.view() < partition.view()) {
-                // Frees this node's allowance for the new view's proposals.
+            // The first frees this node's allowance for the new view's proposals.
+            if ((slot.round.proposer == shared.seat().member() && slot.leaf.view() < partition.view())
+                    || slot.leaf.height() <= partition.certifiedHeight()) {
                 rounds.close(slot);
-            } else if (!slot.isPrepared
-                    || slot.leaf.height() <= partition.certifiedHeight()
-                    || slot.votes(Phase.ATTEST) >= quorum) {
-                var proofs = new RoundProofs(slot.round);
-                advance(slot, proofs);
-                proofs.journal(shared.groupCommit());
+            } else if (!slot.isPrepared || slot.votes(Phase.ATTEST) >= quorum) {
+                advance(slot.round, new Slot[] {slot});
             }
             heldHeight = slot.isAttested ? slot.leaf.height() : heldHeight;
         }
-        partition.slots.removeIf(slot -> slot.isClosed);
+        partition.dropClosedSlots();
     }
 
     /** Leaves may have been waiting for their partition, their governance height, or this replica's right to vote. */
@@ -180,109 +178,89 @@ final class Ordering {
             place(slot);
             if (slot.partition != null) {
                 slot.partition.hasStuckSlots = true;
+                slot.partition.markChanged();
             }
         }));
     }
 
     private void place(Slot slot) {
         Partition partition = partitions.get(slot.leaf.partition());
-        if (partition == null) {
-            return;
-        }
-        if (slot.partition == null) {
+        if (partition != null && slot.partition == null) {
             slot.isRejected = slot.isRejected || isOneTooMany(partition, slot);
-            if (slot.isRejected) {
-                return;
+            if (!slot.isRejected) {
+                slot.partition = partition;
+                partition.addSlot(slot);
             }
-            slot.partition = partition;
-            int position = partition.slots.size();
-            while (position > 0 && partition.slots.get(position - 1).leaf.height() > slot.leaf.height()) {
-                position--;
-            }
-            partition.slots.add(position, slot);
         }
-        partition.markChanged();
     }
 
     /** Any member leads some view to come. Its leaves for those must not make each step of the present one costly. */
     private static boolean isOneTooMany(Partition partition, Slot slot) {
         return slot.leaf.view() != partition.view()
-                && partition.slots.stream()
+                && partition.slots().stream()
                                 .filter(other -> other.round.proposer == slot.round.proposer)
                                 .count()
                         >= MAX_LEAVES_OF_OTHER_VIEWS;
     }
 
-    private void advance(Round round) {
-        prefetchFor(round);
+    /**
+     * Takes some of a round's slots through each phase that the votes allow. Nearly always that is one phase for all of them, and the
+     * round's counts rule the others out without a look at any slot.
+     */
+    private void advance(Round round, @Nullable Slot[] slots) {
         var proofs = new RoundProofs(round);
-        for (Slot slot : round.slots) {
-            if (slot != null && mayMove(slot)) {
-                advance(slot, proofs);
-            }
+        VoteCount attests = round.voteCount(Phase.ATTEST);
+        if (round.lacksOwnVote(Phase.PREPARE)) {
+            prepareEach(slots);
+        }
+        if (round.lacksOwnVote(Phase.COMMIT) && round.voteCount(Phase.PREPARE).mayHave(quorum)) {
+            prefetch.forVoting(slots);
+            commitEach(slots, proofs);
+        }
+        if (round.lacksOwnVote(Phase.ATTEST)
+                && (round.voteCount(Phase.COMMIT).mayHave(quorum) || attests.mayHave(oneHonest))) {
+            prefetch.forVoting(slots);
+            attestEach(slots);
+        }
+        if (attests.mayHave(quorum)) {
+            prefetch.forCertifying(slots);
+            certifyEach(round, slots, proofs);
         }
         proofs.journal(shared.groupCommit());
     }
 
-    /** Nearly always a round's slots move together, so the first tells which step comes. */
-    private void prefetchFor(Round round) {
-        var moving = new ArrayList<Slot>(round.openSlots);
-        for (Slot slot : round.slots) {
-            if (slot != null && mayMove(slot)) {
-                moving.add(slot);
-            }
-        }
-        if (moving.size() < 2) {
-            return;
-        }
-        if (moving.getFirst().votes(Phase.ATTEST) >= quorum) {
-            prefetch.forCertifying(moving);
-        } else if (moving.getFirst().isPrepared) {
-            prefetch.forVoting(moving);
-        } else {
-            prefetch.forPreparing(moving);
-        }
-    }
-
-    /** Tells from the round alone, as looking at a partition is what takes time. */
-    private boolean mayMove(Slot slot) {
-        return !slot.isAttested
-                || slot.votes(Phase.ATTEST) >= quorum
-                || (!slot.isLocked && slot.votes(Phase.PREPARE) >= quorum);
-    }
-
-    private void advance(Slot slot, RoundProofs proofs) {
+    /** The slot's partition, or null if it has none yet or has nothing more to do there. */
+    private @Nullable Partition awaiting(Slot slot) {
         Partition partition = slot.partition;
-        if (partition == null) {
-            return;
+        if (partition == null || slot.isClosed) {
+            return null;
         }
         if (slot.leaf.height() <= partition.certifiedHeight()) {
             rounds.close(slot);
-            return;
+            return null;
         }
-        // Once a quorum has attested, every honest replica can attest too, so nobody needs an earlier vote.
-        // A replica that is behind thus does less for each batch than one that keeps up. It still attests,
-        // as liars may have shown their votes only to it.
-        boolean needsVotes = slot.votes(Phase.ATTEST) < quorum;
-        if (needsVotes
-                && !slot.isPrepared
-                && !slot.isRejected
-                && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
-            prepare(partition, slot);
+        return partition;
+    }
+
+    /**
+     * Once a quorum has attested, every honest replica can attest too, so nobody needs an earlier vote. A replica that is behind thus
+     * does less for each batch than one that keeps up. It still attests, as liars may have shown their votes only to it.
+     */
+    private boolean needsVotes(Slot slot) {
+        return slot.votes(Phase.ATTEST) < quorum;
+    }
+
+    private void prepareEach(@Nullable Slot[] slots) {
+        for (Slot slot : slots) {
+            Partition partition = slot == null || slot.isPrepared ? null : awaiting(slot);
+            if (slot == null || partition == null) {
+                continue;
+            }
+            if (needsVotes(slot) && !slot.isRejected && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
+                prepare(partition, slot);
+            }
+            partition.hasStuckSlots |= !slot.isPrepared;
         }
-        if (needsVotes
-                && slot.isPrepared
-                && !slot.isLocked
-                && slot.votes(Phase.PREPARE) >= quorum
-                && partition.mayVoteIn(slot.leaf.view())) {
-            partition.commit(slot, proofs.add(Phase.PREPARE, slot.index));
-        }
-        // More than f attestations include an honest one, whose signer saw a quorum commit.
-        if (slot.votes(Phase.COMMIT) >= quorum
-                || slot.votes(Phase.ATTEST) > shared.seat().maxFaulty()) {
-            attestAndCertify(partition, slot, proofs);
-        }
-        partition.hasStuckSlots |= !slot.isClosed && (!slot.isPrepared || slot.votes(Phase.ATTEST) >= quorum);
     }
 
     /**
@@ -290,9 +268,8 @@ final class Ordering {
      * quorum prepares in a view lie on one chain, and that chain extends the view's base (P2).
      */
     private void prepare(Partition partition, Slot slot) {
-        Chain chain = partition.chain;
         // The view's inherited batch was judged when it was first prepared. Judging it again could wedge the partition.
-        if (!slot.leaf.batchHash().equals(chain.tip().hash())) {
+        if (!partition.chain.endsIn(slot.leaf.batchHash())) {
             if (!rules.isNext(partition, slot)) {
                 return;
             }
@@ -300,41 +277,76 @@ final class Ordering {
                 slot.isRejected = true;
                 return;
             }
-            partition.back(slot.batch, slot.proposer());
-            slot.backedAt = chain.rewinds();
+            partition.back(slot);
         }
         partition.prepare(slot, clock.now());
     }
 
-    /** What a quorum has committed is final in every view, so this needs no earlier vote by this replica. */
-    private void attestAndCertify(Partition partition, Slot slot, RoundProofs proofs) {
-        boolean shouldAttest = !slot.isAttested && partition.maySpeak();
-        // Each attestation follows a sync, so a certificate shows that a quorum has the batch on its disks (P1, P5).
-        boolean isCertified = slot.votes(Phase.ATTEST) >= quorum;
-        if ((!shouldAttest && !isCertified)
-                || shared.eligibility().recovery().enacted().givesUp(slot.leaf)
-                || (!slot.isPrepared && !vetoes.mayStore(slot.batch))) {
-            return;
+    private void commitEach(@Nullable Slot[] slots, RoundProofs proofs) {
+        for (Slot slot : slots) {
+            if (slot != null && slot.isPrepared && !slot.isLocked && slot.votes(Phase.PREPARE) >= quorum) {
+                Partition partition = awaiting(slot);
+                if (partition != null && needsVotes(slot) && partition.mayVoteIn(slot.leaf.view())) {
+                    partition.commit(slot, proofs.add(Phase.PREPARE, slot.index));
+                }
+            }
         }
-        // Only a certificate needs the path itself. That there is one is plain for a batch that is backed.
-        boolean isBacked = slot.backedAt == partition.chain.rewinds();
-        List<Batch> path = isBacked && !isCertified ? List.of() : partition.chain.pathThrough(List.of(slot.batch));
-        if (path == null || !(slot.isAttested || partition.agreesWithItsCommit(List.of(slot.batch)))) {
-            return;
+    }
+
+    /** More than f attestations include an honest one, whose signer saw a quorum commit. */
+    private void attestEach(@Nullable Slot[] slots) {
+        for (Slot slot : slots) {
+            if (slot != null
+                    && !slot.isAttested
+                    && (slot.votes(Phase.COMMIT) >= quorum || slot.votes(Phase.ATTEST) >= oneHonest)) {
+                Partition partition = awaiting(slot);
+                if (partition != null && partition.maySpeak() && takeCommitted(partition, slot)) {
+                    partition.attest(slot);
+                }
+            }
+        }
+    }
+
+    /**
+     * What a quorum has committed is final in every view, so this needs no earlier vote by this replica. Returns true if it now holds
+     * the batch and its ancestors, and may attest or certify it.
+     */
+    private boolean takeCommitted(Partition partition, Slot slot) {
+        boolean isBacked = partition.backs(slot);
+        if (shared.eligibility().recovery().enacted().givesUp(slot.leaf)
+                || (!slot.isPrepared && !vetoes.mayStore(slot.batch))
+                || (!isBacked && partition.chain.pathThrough(List.of(slot.batch)) == null)
+                || !(slot.isAttested || partition.agreesWithItsCommit(slot))) {
+            return false;
         }
         if (!isBacked) {
             partition.hold(slot.batch, Holdings.NOBODY);
         }
-        if (shouldAttest) {
-            partition.attest(slot);
+        return true;
+    }
+
+    /** Each attestation follows a sync, so a certificate shows that a quorum has the batch on its disks (P1, P5). */
+    private void certifyEach(Round round, @Nullable Slot[] slots, RoundProofs proofs) {
+        var live = new ArrayList<Batch>(slots.length);
+        for (Slot slot : slots) {
+            Partition partition = slot == null || slot.votes(Phase.ATTEST) < quorum ? null : awaiting(slot);
+            if (slot == null || partition == null) {
+                continue;
+            }
+            List<Batch> path = takeCommitted(partition, slot) ? partition.chain.pathThrough(List.of(slot.batch)) : null;
+            if (path == null) {
+                partition.hasStuckSlots = true;
+                continue;
+            }
+            if (path.size() > 1) {
+                // A leader can see to it that its large batches are certified only as ancestors. They are charged all
+                // the same.
+                certification.noteLiveBatches(partition, path.subList(0, path.size() - 1));
+            }
+            live.add(slot.batch);
+            certification.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index), slot.index);
+            rounds.finish(slot);
         }
-        if (isCertified) {
-            // A leader can see to it that its large batches are certified only as ancestors. They are charged all the
-            // same.
-            certification.noteLiveBatches(partition, path.subList(0, path.size() - 1));
-            shared.listener().onLiveBatch(slot.proposer(), slot.batch);
-            certification.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index));
-            rounds.close(slot);
-        }
+        shared.listener().onLiveBatches(round.proposer, live);
     }
 }

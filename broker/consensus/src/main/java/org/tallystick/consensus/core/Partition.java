@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
@@ -100,8 +100,8 @@ public final class Partition {
     /** That of the checkpoint which placed its topic. No replica has the partition before. */
     public final long placedAt;
 
-    /** Its leaves in unfinished rounds, lowest first. This and the next two are only a list of work, which is safe to lose. */
-    final List<Slot> slots = new ArrayList<>(2);
+    /** Its leaves in unfinished rounds, lowest first, or null. This and the next two are only a list of work, which is safe to lose. */
+    private @Nullable ArrayList<Slot> slots;
     /** False while each of its slots waits only for votes, so that a deep pipeline is not gone through at every step. */
     boolean hasStuckSlots;
     /** True if a slot has been closed, or the certified head has moved, since its slots were last looked at. */
@@ -125,8 +125,10 @@ public final class Partition {
 
     /** As it came from the disk, or was last {@link #packLock packed}. */
     private Lock packedLock;
-    /** Of any later lock. Its leaf is not kept, as each object that a batch leaves behind lengthens the collector's pauses. */
-    private @Nullable Supplier<QuorumProof> lockProof;
+    /** The proof of any later lock is the one at that index. Its leaf is not kept, as each object that a batch leaves behind lengthens the collector's pauses. */
+    private @Nullable IntFunction<QuorumProof> lockProofs;
+
+    private int lockIndex;
 
     // The ranks of its lock and of the last leaves that it voted for, as numbers: each further object is a cache miss.
     private long lockView;
@@ -266,35 +268,37 @@ public final class Partition {
         }
     }
 
-    void back(Batch batch, int onTheWordOf) {
-        check(isStarted() && chain.tip().isFollowedBy(batch.header()), "a view backs one chain");
-        if (chain.back(batch, onTheWordOf)) {
-            record(new JournalRecord.Held(batch));
+    void back(Slot slot) {
+        check(isStarted() && slot.batch.follows(chain.tip()), "a view backs one chain");
+        if (chain.back(slot.batch, slot.proposer())) {
+            shared.groupCommit.recordHeld(slot);
         }
-        markChanged();
+        slot.backedAt = chain.rewinds();
     }
 
     void prepare(Slot slot, long now) {
         Leaf leaf = slot.leaf;
         check(mayVoteIn(leaf.view()), "a replica prepares only in its present view");
         check(leaf.outranks(preparedView, preparedHeight), "a replica prepares one batch for each view and height");
-        check(leaf.batchHash().equals(chain.tip().hash()), "a replica prepares only the end of its chain");
+        check(chain.endsIn(leaf.batchHash()), "a replica prepares only the end of its chain");
         preparedView = leaf.view();
         preparedHeight = leaf.height();
         preparedAt = now;
         slot.isPrepared = true;
-        record(new JournalRecord.Prepared(leaf));
+        shared.groupCommit.recordPrepared(slot);
         shared.groupCommit.vote(Phase.PREPARE, slot);
+        onSlotMoved(slot);
     }
 
-    /** The caller journals the proof. */
-    void commit(Slot slot, Supplier<QuorumProof> proof) {
+    /** The caller journals the proof, which is that of the slot's index. */
+    void commit(Slot slot, IntFunction<QuorumProof> proofs) {
         check(mayVoteIn(slot.leaf.view()), "a replica votes COMMIT only in its present view");
         check(slot.isPrepared && hasQuorum(slot, Phase.PREPARE), "COMMIT follows its own PREPARE and a quorum's");
         slot.isLocked = true;
-        raiseLock(new Lock(slot.leaf, proof));
+        raiseLock(slot.leaf, proofs, slot.index);
         check(!slot.leaf.outranks(lockView, lockHeight), "the lock covers every vote for COMMIT");
         shared.groupCommit.vote(Phase.COMMIT, slot);
+        onSlotMoved(slot);
     }
 
     void attest(Slot slot) {
@@ -303,21 +307,28 @@ public final class Partition {
         check(
                 hasQuorum(slot, Phase.COMMIT) || slot.votes(Phase.ATTEST) > shared.seat.maxFaulty(),
                 "a replica attests only what a quorum has committed");
-        check(chain.holds(leaf), "a replica attests only a batch that it has stored");
+        check(backs(slot) || chain.holds(leaf), "a replica attests only a batch that it has stored");
         slot.isAttested = true;
         if (leaf.height() > committedHeight) {
             setCommitted(leaf);
+            shared.groupCommit.recordCommitted(slot);
         }
         shared.groupCommit.vote(Phase.ATTEST, slot);
-        markChanged();
+        onSlotMoved(slot);
     }
 
     /** The caller holds the lock's batches and journals its proof. A quorum's votes in a view show that it began. */
-    void raiseLock(Lock other) {
-        if (lockHeight == 0 || other.leaf().outranks(lockView, lockHeight)) {
-            lockProof = Objects.requireNonNull(other.proof());
-            lockView = other.leaf().view();
-            lockHeight = other.leaf().height();
+    void raiseLock(QuorumProof proof) {
+        raiseLock(proof.leaf(), _ -> proof, 0);
+        markChanged();
+    }
+
+    private void raiseLock(Leaf leaf, IntFunction<QuorumProof> proofs, int index) {
+        if (lockHeight == 0 || leaf.outranks(lockView, lockHeight)) {
+            lockProofs = proofs;
+            lockIndex = index;
+            lockView = leaf.view();
+            lockHeight = leaf.height();
             if (lockView > view) {
                 enter(lockView, CoreListener.Cause.PROOF);
             }
@@ -325,20 +336,19 @@ public final class Partition {
                 startFromLock();
             }
         }
-        markChanged();
     }
 
-    /** The caller holds the path's batches and journals the certificate. */
-    void certify(List<Batch> path, Lock certificate) {
+    /** The caller holds the path's batches, journals the certificate, and sees that the partition is looked at if need be. */
+    void certify(List<Batch> path, Leaf leaf, IntFunction<QuorumProof> certificates, int index) {
         Digest last = chain.certified().hash();
         for (int i = 0; i < path.size(); i++) {
-            check(path.get(i).header().parent().equals(last), "the certified log is one chain");
+            check(path.get(i).hasParent(last), "the certified log is one chain");
             last = path.get(i).hash();
         }
-        check(last.equals(certificate.leaf().batchHash()), "the certified log ends in its certificate");
+        check(last.equals(leaf.batchHash()), "the certified log ends in its certificate");
         chain.certify(path);
         hasFinishedSlots = true;
-        raiseLock(certificate);
+        raiseLock(leaf, certificates, index);
     }
 
     /**
@@ -405,7 +415,7 @@ public final class Partition {
         if (recovery.givesUp(lock().leaf()) && !holdsLostBatches()) {
             // No leader could cover that lock. Its view is kept, as that tells which recoveries the head came before.
             packedLock = Lock.at(ChainHead.genesis(shared.seat.roster().exchange(), id));
-            lockProof = null;
+            lockProofs = null;
             lockHeight = 0;
         }
         lacksRecoveryBase = !holdsRecoveryBase();
@@ -418,7 +428,9 @@ public final class Partition {
         }
         if (committedHeight > certifiedHeight() && committedView < firstView) {
             // The recovery may have given that batch up, and the replica must then be free to attest another.
-            setCommitted(new Leaf(id, 0, certifiedHeight(), chain.certified().hash()));
+            var head = new Leaf(id, 0, certifiedHeight(), chain.certified().hash());
+            setCommitted(head);
+            record(new JournalRecord.Committed(head));
         }
         if (view == firstView && !isStarted() && recovery.of(id).height() == 0 && lockHeight == 0) {
             startFrom(lock().leaf());
@@ -474,7 +486,6 @@ public final class Partition {
         committedView = leaf.view();
         committedHeight = leaf.height();
         committedHash = leaf.batchHash();
-        record(new JournalRecord.Committed(leaf));
     }
 
     private Set<Digest> provenBatches() {
@@ -540,7 +551,7 @@ public final class Partition {
     }
 
     public Lock lock() {
-        return lockProof == null ? packedLock : Lock.of(lockProof.get());
+        return lockProofs == null ? packedLock : Lock.of(lockProofs.apply(lockIndex));
     }
 
     public long certifiedHeight() {
@@ -578,7 +589,7 @@ public final class Partition {
     }
 
     public List<Slot> slots() {
-        return Collections.unmodifiableList(slots);
+        return slots == null ? List.of() : Collections.unmodifiableList(slots);
     }
 
     /** True once it knows what the present view builds on. */
@@ -657,6 +668,18 @@ public final class Partition {
         return committedHeight <= certifiedHeight() || !chain.areRivals(committedHeight, committedHash, linked);
     }
 
+    /** The same for one batch. Those that it backs are all on one chain. */
+    boolean agreesWithItsCommit(Slot slot) {
+        return committedHeight <= certifiedHeight()
+                || (backs(slot) && chain.backs(committedHeight, committedHash))
+                || agreesWithItsCommit(List.of(slot.batch));
+    }
+
+    /** True if it has backed the slot's batch, and still does. It then holds that and all its ancestors. */
+    boolean backs(Slot slot) {
+        return slot.backedAt == chain.rewinds() && slot.leaf.height() > certifiedHeight();
+    }
+
     /** True if it knows the recovery that its view belongs to, and its log leads to the lock that this started it from. */
     private boolean holdsRecoveryBase() {
         return !recovery().endsBefore(view)
@@ -718,7 +741,7 @@ public final class Partition {
     /** Cuts its lock's proof from the bundle and the votes that it came with. A liar can make those a thousand times as large (P9). */
     void packLock() {
         packedLock = lock();
-        lockProof = null;
+        lockProofs = null;
     }
 
     /** Has the partition looked at again in this turn. The replica's parts do this instead of calling each other in circles. */
@@ -729,9 +752,58 @@ public final class Partition {
         }
     }
 
+    /** Puts it behind the slots that are no higher. */
+    void addSlot(Slot slot) {
+        if (slots == null) {
+            slots = new ArrayList<>(2);
+        }
+        int position = slots.size();
+        while (position > 0 && slots.get(position - 1).leaf.height() > slot.leaf.height()) {
+            position--;
+        }
+        slots.add(position, slot);
+        onSlotMoved(slot);
+    }
+
+    /** A slot that is not the first stays on the list until the partition is next looked at. */
+    void onSlotClosed(Slot slot) {
+        hasFinishedSlots = true;
+        dropClosedFirstSlots();
+        hasStuckSlots |= slots != null && slots.getFirst().leaf.height() <= slot.leaf.height();
+        onSlotMoved(slot);
+    }
+
+    void dropClosedFirstSlots() {
+        while (slots != null && slots.getFirst().isClosed) {
+            slots.removeFirst();
+            slots = slots.isEmpty() ? null : slots;
+        }
+    }
+
+    void dropClosedSlots() {
+        if (slots != null && slots.removeIf(slot -> slot.isClosed) && slots.isEmpty()) {
+            slots = null;
+        }
+    }
+
+    /**
+     * Nearly every batch goes from its proposal to its certificate while nothing else waits in its partition, which then need not be
+     * looked at again. Whatever does wait for a change must show here, or else be a reason for {@link CoreListener#onCertified} to mark it.
+     */
+    private void onSlotMoved(Slot slot) {
+        if (hasStuckSlots
+                || slot.round.isTimed
+                || !isStarted()
+                || hasForgotten
+                || lacksRecoveryBase
+                || id == Catalog.GOVERNANCE_PARTITION) {
+            markChanged();
+        }
+    }
+
     /** See {@link Prefetch}. */
     long prefetch() {
-        return createdAt + lockHeight + committedHeight + slots.size() + chain.certifiedHeight();
+        return id + lockHeight + committedHeight + (isChanged ? 1 : 0) + (slots == null ? 1 : 0);
     }
 
     void onLookedAt() {

@@ -27,11 +27,18 @@ final class Round {
     int openSlots;
     boolean wasShownAsLate;
 
+    /** True once it has taken so long that its partitions' timers run for it. */
+    boolean isTimed;
+
+    /** By phase, for how many of its leaves this replica has voted. */
+    private final int[] ownVotes = new int[PHASES];
+
     private final VoteCount[] voteCounts;
     private final BitSet[] unsaid = new BitSet[PHASES];
+    private boolean hasUnsaid;
     private final int quorum;
 
-    Round(Seat seat, Clock clock, int proposer, Proposal proposal, BitSet admitted) {
+    Round(Seat seat, Clock clock, int proposer, Proposal proposal, BitSet admitted, Partitions partitions) {
         this.proposer = proposer;
         bundle = proposal.bundle();
         arrivedAt = clock.now();
@@ -48,7 +55,8 @@ final class Round {
         }
         slots = new Slot[openSlots];
         for (int i = 0; i < slots.length; i++) {
-            slots[i] = new Slot(this, i, proposal.entries().get(i), admitted.get(i));
+            Partition partition = partitions.get(bundle.partitionAt(i));
+            slots[i] = new Slot(this, i, proposal.entries().get(i), admitted.get(i), partition == null || partition.checksSignatures);
         }
     }
 
@@ -62,15 +70,21 @@ final class Round {
 
     /** Returns true if it is the first since the last flush. */
     boolean addOwnVote(Phase phase, int index) {
-        boolean isFirst = true;
-        for (BitSet leaves : unsaid) {
-            isFirst &= leaves.isEmpty();
-        }
+        boolean isFirst = !hasUnsaid;
+        hasUnsaid = true;
+        ownVotes[phase.ordinal()]++;
         unsaid[phase.ordinal()].set(index);
         return isFirst;
     }
 
+    /** False once this replica has cast that vote for every leaf. */
+    boolean lacksOwnVote(Phase phase) {
+        return ownVotes[phase.ordinal()] < slots.length;
+    }
+
+    /** Call it for each phase. */
     Optional<Statement.Vote> takeOwnVote(Phase phase) {
+        hasUnsaid = false;
         BitSet leaves = unsaid[phase.ordinal()];
         if (leaves.isEmpty()) {
             return Optional.empty();

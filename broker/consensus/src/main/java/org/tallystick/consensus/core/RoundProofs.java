@@ -23,7 +23,8 @@ final class RoundProofs {
         this.round = round;
     }
 
-    Supplier<QuorumProof> add(Phase phase, int index) {
+    /** Returns the proofs of that phase, by index. */
+    IntFunction<QuorumProof> add(Phase phase, int index) {
         Found entry = byPhase[phase.ordinal()];
         if (entry == null) {
             Quorum quorum = round.quorum(phase);
@@ -31,8 +32,7 @@ final class RoundProofs {
             byPhase[phase.ordinal()] = entry;
         }
         entry.indexes().set(index);
-        IntFunction<QuorumProof> proofs = entry.proofs();
-        return () -> proofs.apply(index);
+        return entry.proofs();
     }
 
     void journal(GroupCommit groupCommit) {

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ public final class Rounds {
 
     private static final class Share {
         final LinkedHashSet<Round> rounds = new LinkedHashSet<>();
+        final ArrayDeque<Round> untimed = new ArrayDeque<>();
         final LinkedHashMap<BundleId, List<EarlyVote>> earlyVotes = new LinkedHashMap<>();
         long bytes;
         int earlyVoteCount;
@@ -60,8 +62,9 @@ public final class Rounds {
         Share share = shares.get(round.proposer);
         byId.put(round.bundle.id(), round);
         share.rounds.add(round);
+        share.untimed.add(round);
         for (Slot slot : round.slots) {
-            share.bytes += slot == null ? 0 : slot.costBytes();
+            share.bytes += slot == null ? 0 : slot.costBytes;
         }
         while (share.bytes > MAX_BYTES_PER_PROPOSER || share.rounds.size() > MAX_ROUNDS_PER_PROPOSER) {
             share.rounds.getFirst().forEachOpenSlot(this::close);
@@ -83,24 +86,29 @@ public final class Rounds {
         return (int) bundle.root().b() & (REMEMBERED_ROUNDS - 1);
     }
 
-    /** The partition drops the slot from its own list when it is next looked at. */
+    /** For a slot that has not got its own certificate. */
     void close(Slot slot) {
+        finish(slot);
+        if (slot.partition != null) {
+            slot.partition.markChanged();
+        }
+    }
+
+    void finish(Slot slot) {
         Round round = slot.round;
         Share share = shares.get(round.proposer);
         slot.isClosed = true;
         round.slots[slot.index] = null;
-        share.bytes -= slot.costBytes();
+        share.bytes -= slot.costBytes;
         if (--round.openSlots == 0) {
             BundleId id = round.bundle.id();
             byId.remove(id);
             finished[placeOf(id)] = id.root().a();
             share.rounds.remove(round);
+            share.untimed.remove(round);
         }
         if (slot.partition != null) {
-            slot.partition.hasStuckSlots |=
-                    slot.partition.slots.getFirst() != slot && !slot.partition.slots.getFirst().isClosed;
-            slot.partition.hasFinishedSlots = true;
-            slot.partition.markChanged();
+            slot.partition.onSlotClosed(slot);
         }
     }
 
@@ -143,6 +151,30 @@ public final class Rounds {
                 share.rounds.getFirst().forEachOpenSlot(this::close);
             }
         }
+    }
+
+    /** From now on each step of the rounds that arrived by this time has its partitions looked at, which starts their timers. */
+    void timeThoseFrom(long arrivedBy) {
+        for (Share share : shares) {
+            while (!share.untimed.isEmpty() && share.untimed.getFirst().arrivedAt <= arrivedBy) {
+                Round round = share.untimed.removeFirst();
+                round.isTimed = true;
+                round.forEachOpenSlot(slot -> {
+                    if (slot.partition != null) {
+                        slot.partition.markChanged();
+                    }
+                });
+            }
+        }
+    }
+
+    boolean hasUntimed() {
+        for (Share share : shares) {
+            if (!share.untimed.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The action must not open or close anything. */

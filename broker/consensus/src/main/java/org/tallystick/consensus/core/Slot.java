@@ -25,8 +25,10 @@ public final class Slot {
     final Batch batch;
     /** True if its slices are known to come from their publishers. This has nothing to do with admission control. */
     final boolean isAdmitted;
-    /** True if a tag may have stood in for a signature. */
+    /** True if a tag may have stood in for a signature. It is not found out for a topic that is known to allow that. */
     final boolean hasTags;
+
+    final int costBytes;
 
     /** Null until the governance log has created it here. */
     @Nullable
@@ -41,21 +43,18 @@ public final class Slot {
     boolean isAttested;
     boolean isClosed;
 
-    Slot(Round round, int index, Proposal.Entry entry, boolean isAdmitted) {
+    Slot(Round round, int index, Proposal.Entry entry, boolean isAdmitted, boolean mayRefuseTags) {
         this.round = round;
         this.index = index;
         this.batch = entry.batch();
         this.leaf = Leaf.of(entry.view(), batch);
-        this.hasTags = entry.hasTags();
+        this.costBytes = batch.sizeBytes() + OVERHEAD_BYTES;
+        this.hasTags = mayRefuseTags && entry.hasTags();
         this.isAdmitted = isAdmitted;
     }
 
     int votes(Phase phase) {
         return round.voteCount(phase).votesFor(index);
-    }
-
-    int costBytes() {
-        return batch.sizeBytes() + OVERHEAD_BYTES;
     }
 
     /** True for a checkpoint that voters may refuse for its date, though all clocks are as close as P8 asks. */

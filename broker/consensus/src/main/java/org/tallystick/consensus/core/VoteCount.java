@@ -72,6 +72,11 @@ final class VoteCount {
         return count == quorum || count == enough;
     }
 
+    /** False if no leaf has so many votes. */
+    boolean mayHave(int votes) {
+        return forSome != null || Integer.bitCount(forAll) >= votes;
+    }
+
     int votesFor(int leaf) {
         return Integer.bitCount(forSome == null ? forAll : forAll | forSome[leaf]);
     }

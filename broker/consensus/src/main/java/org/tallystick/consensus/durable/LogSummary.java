@@ -127,6 +127,10 @@ public final class LogSummary implements Encodable {
         return copy;
     }
 
+    public int partition() {
+        return trimPoints.partition();
+    }
+
     /** The trim point. */
     public Snapshot start() {
         return trimPoints.start();
@@ -192,9 +196,18 @@ public final class LogSummary implements Encodable {
                 : Math.ceilDiv(missingBytes, 2L * Math.max(1, next.sliceCount()));
     }
 
-    /** Only brings what {@link #add} needs into the processor's cache. The result means nothing. */
-    public long prefetch() {
-        return oldestMarkMillis + rows + history.prefetch() + retained.prefetch() + lastRemoval.removedUpToMillis();
+    /** Only brings what {@link #add} needs into the processor's cache, as far as it lies so many references away. The result means nothing. */
+    public long prefetch(int depth) {
+        return switch (depth) {
+            case 0 -> totalBytes + rows + (lacksMarks ? 1 : 0);
+            case 1 -> history.size() + (retained.isEmpty() ? 1 : 0);
+            default -> history.prefetch() + retained.prefetch();
+        };
+    }
+
+    /** False if adding this batch of records will leave {@link #markDueAtMillis} as it is, under a retention with that interval. */
+    public boolean movesMarkDue(BatchOutline next, long intervalBytes) {
+        return uncoveredBytes == 0 || uncoveredBytes + next.sizeBytes() >= intervalBytes;
     }
 
     public void add(Batch batch) {

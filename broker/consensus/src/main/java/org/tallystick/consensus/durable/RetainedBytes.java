@@ -59,7 +59,7 @@ public final class RetainedBytes {
 
     /** The governance log has shares of its own. It is never trimmed, so here it would count for good. */
     public static long costOf(Slice slice) {
-        return costOf(slice.header().partition(), slice.header().firstSequence(), slice.sizeBytes());
+        return costOf(slice.partition(), slice.firstSequence(), slice.sizeBytes());
     }
 
     private static long costOf(int partition, long firstSequence, int sliceBytes) {

@@ -47,6 +47,10 @@ final class TrimPoints implements Encodable {
         return Snapshot.read(new ByteReader(bytes, 0, Snapshot.BYTES));
     }
 
+    int partition() {
+        return BigEndian.getInt(bytes, 0);
+    }
+
     int count() {
         return count;
     }

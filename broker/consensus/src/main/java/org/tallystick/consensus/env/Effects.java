@@ -1,5 +1,7 @@
 package org.tallystick.consensus.env;
 
+import java.util.function.IntFunction;
+import org.tallystick.ledger.proof.QuorumProof;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.EnvelopeSigner;
@@ -51,6 +53,15 @@ public interface Effects {
      * reach {@link History} only with the next flush. The supplier is thread-safe; calling it cuts the certificate.
      */
     void certified(List<Batch> batches, Supplier<CertifiedRange> range);
+
+    /**
+     * The same for a lone batch that its own leaf certifies, which is the usual case. A bundle's leaves come in their order, and share
+     * {@code certificates}, which is thread-safe.
+     */
+    default void certified(Batch batch, IntFunction<QuorumProof> certificates, int leaf) {
+        List<Batch> batches = List.of(batch);
+        certified(batches, () -> new CertifiedRange(batches, certificates.apply(leaf)));
+    }
 
     /** A local client's slice can never be logged, as the log has passed it. Show the client what the log holds. */
     void passed(SliceHeader slice);

@@ -57,7 +57,7 @@ public final class CheckpointSchedule {
         Chain chain = partition.chain;
         return mayBeDue(partition, governanceHeight)
                 && checkpoints.timeFor(partition, env.wallMillis())
-                        >= chain.tip().timeMillis()
+                        >= chain.tipMillis()
                 && !chain.backsCheckpoint()
                 && (checkpoints.isResuming(partition)
                         || env.since(timeout.timesOf(partition).leaderSince)
@@ -105,7 +105,7 @@ public final class CheckpointSchedule {
         long lastMillis = partition.chain.lastCheckpointMillis();
         return wantedMillis > lastMillis
                 && timeMillis >= Math.max(wantedMillis, lastMillis + RowRemoval.GRACE_MILLIS)
-                && timeMillis >= partition.chain.tip().timeMillis()
+                && timeMillis >= partition.chain.tipMillis()
                 && Checkpoints.takesRequests(partition, partitions.governanceHeightToPropose());
     }
 

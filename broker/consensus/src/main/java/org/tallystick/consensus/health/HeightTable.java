@@ -3,7 +3,7 @@ package org.tallystick.consensus.health;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
 import org.tallystick.consensus.env.LongsByPartition;
 import org.tallystick.consensus.message.Height;
 
@@ -12,16 +12,17 @@ import org.tallystick.consensus.message.Height;
  * messages, and asking each partition would cost several cache misses.
  */
 public final class HeightTable {
-    private final IntHashSet unannounced = new IntHashSet();
+    /** For each run of 64 partition IDs, counted from 1, a bit for each that has news. */
+    private final Long2LongHashMap unannounced = new Long2LongHashMap(0);
+
     private final LongsByPartition byPartition = new LongsByPartition(0);
 
     /** Only for partitions that this node hosts, so that no peer can make the table grow. */
     void set(int partition, long height) {
         byPartition.put(partition, height);
         if (height > 0) {
-            unannounced.add(partition);
-        } else {
-            unannounced.remove(partition);
+            long run = partition / Long.SIZE + 1;
+            unannounced.put(run, unannounced.get(run) | 1L << partition);
         }
     }
 
@@ -31,24 +32,27 @@ public final class HeightTable {
     }
 
     List<Height> takeUnannounced() {
-        int[] partitions = new int[unannounced.size()];
-        IntHashSet.IntIterator ids = unannounced.iterator();
-        Arrays.setAll(partitions, _ -> ids.nextValue());
-        unannounced.clear();
-        return heightsOf(partitions);
-    }
-
-    List<Height> all() {
-        return heightsOf(byPartition.partitions().toArray());
-    }
-
-    /** By rising partition. */
-    private List<Height> heightsOf(int[] partitions) {
-        Arrays.sort(partitions);
-        var heights = new ArrayList<Height>(partitions.length);
-        for (int partition : partitions) {
-            heights.add(new Height(partition, get(partition)));
+        long[] runs = unannounced.keySet().stream().mapToLong(run -> run).sorted().toArray();
+        var heights = new ArrayList<Height>();
+        for (long run : runs) {
+            for (long bits = unannounced.get(run); bits != 0; bits &= bits - 1) {
+                int partition = (int) (run - 1) * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                long height = get(partition);
+                if (height > 0) {
+                    heights.add(new Height(partition, height));
+                }
+            }
         }
+        unannounced.clear();
         return heights;
+    }
+
+    /** By rising partition, like the last. */
+    List<Height> all() {
+        return byPartition
+                .partitions()
+                .sorted()
+                .mapToObj(partition -> new Height(partition, get(partition)))
+                .toList();
     }
 }

@@ -14,14 +14,22 @@ public final class PartitionTimes {
     private static final long MICROS_PER_HURRY = Timings.SENTENCE_MICROS / 2;
     private static final int HURRIES_SAVED_UP = 6;
 
+    // The first four lie together, since every certificate needs them.
+    long certifiedAt = Clock.NEVER;
+
+    /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
+    long unfinishedSince = Clock.NEVER;
+    /** When this replica first let go of a batch since the last certificate, or NEVER. */
+    long abandonedAt = Clock.NEVER;
+    /** The leaders in a row that have been replaced with blame, and left work waiting. */
+    int leadersLeft;
+
     long viewEnteredAt = Clock.NEVER;
     /** When the present leader took over from one that failed. Nothing is held against it from before then. */
     long leaderSince = Clock.NEVER;
     /** When this replica last asked for a view with blame. */
     long blamedAt = Clock.NEVER;
 
-    /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
-    long unfinishedSince = Clock.NEVER;
 
     /** Since when a checkpoint has been due, or NEVER. */
     long checkpointDueSince = Clock.NEVER;
@@ -40,7 +48,6 @@ public final class PartitionTimes {
     /** When this replica last told its peers of the checkpoint that a publisher wants, or first heard of it from one. */
     long wantToldAt = Clock.NEVER;
 
-    long certifiedAt = Clock.NEVER;
 
     /** This replica's own latest ask for a later view. The core counts it only once it is durable. */
     ViewVotes.@Nullable Ask ownAsk;
@@ -49,13 +56,9 @@ public final class PartitionTimes {
 
     long remindedAt = Clock.NEVER;
 
-    /** When this replica first let go of a batch since the last certificate, or NEVER. */
-    long abandonedAt = Clock.NEVER;
 
-    /** The leaders in a row that have been replaced with blame, and left work waiting. */
-    int leadersLeft;
 
-    /** Those of them that had their time. */
+    /** Those of the leaders left that had their time. */
     private int failedLeaders;
 
     private int stretch = 1;
@@ -124,7 +127,9 @@ public final class PartitionTimes {
         abandonedAt = Clock.NEVER;
         unfinishedSince = Clock.NEVER;
         for (int i = 0; i < batches.size(); i++) {
-            checkpointDueSince = batches.get(i).checkpoint() == null ? checkpointDueSince : Clock.NEVER;
+            if (batches.get(i).isCheckpoint()) {
+                checkpointDueSince = Clock.NEVER;
+            }
         }
     }
 
@@ -139,9 +144,9 @@ public final class PartitionTimes {
         return unfinishedSince != Clock.NEVER || checkpointDueSince != Clock.NEVER;
     }
 
-    /** Reads a field in each of its cache lines. */
+    /** Reads what a certificate changes. The result means nothing. */
     public long prefetch() {
-        return unfinishedSince + certifiedAt + abandonedAt + leadersLeft;
+        return abandonedAt + leadersLeft;
     }
 
     public long certifiedAt() {

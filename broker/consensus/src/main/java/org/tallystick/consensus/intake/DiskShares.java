@@ -66,13 +66,13 @@ public final class DiskShares {
     }
 
     /** If so, a home refuses the slice, and nobody times a leader for it. */
-    boolean isFullFor(SliceHeader slice) {
+    boolean isFullFor(Slice slice) {
         return excessBytes(slice) >= 0;
     }
 
     /** Whether its app has reached the cap that its own member has set. That protects no other member, so only homes enforce it. */
-    boolean isOverItsAppsCap(SliceHeader slice) {
-        long held = holdings.appBytes(slice.publisher().rowKey().name());
+    boolean isOverItsAppsCap(Slice slice) {
+        long held = holdings.appBytes(slice.rowKey().name());
         return held > 0
                 && catalog != null
                 && held
@@ -93,14 +93,13 @@ public final class DiskShares {
         return false;
     }
 
-    boolean mayPropose(SliceHeader slice) {
+    boolean mayPropose(Slice slice) {
         return excessBytes(slice) < leaderMarginBytes(slice);
     }
 
     public boolean mayPrepare(Batch batch) {
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
-            SliceHeader slice = slices.get(i).header();
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            Slice slice = batch.slice(i);
             if (excessBytes(slice) >= leaderMarginBytes(slice) + VOTER_MARGIN_BYTES) {
                 return false;
             }
@@ -108,11 +107,11 @@ public final class DiskShares {
         return true;
     }
 
-    private long leaderMarginBytes(SliceHeader slice) {
+    private long leaderMarginBytes(Slice slice) {
         return limitBytes[memberOf(slice)] / LEADER_MARGIN_DIVISOR;
     }
 
-    private long excessBytes(SliceHeader slice) {
+    private long excessBytes(Slice slice) {
         if (hasRegisterAllowance && holdings.holdsRegisters(slice.partition())) {
             return excessOfRegisters(memberOf(slice));
         }
@@ -125,7 +124,7 @@ public final class DiskShares {
         return holdings.registerBytes(member) - registerAllowanceBytes(holdings, member, limitBytes[member]);
     }
 
-    private static int memberOf(SliceHeader slice) {
-        return slice.publisher().app().member();
+    private static int memberOf(Slice slice) {
+        return slice.member();
     }
 }

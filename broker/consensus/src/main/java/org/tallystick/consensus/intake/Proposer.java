@@ -1,5 +1,6 @@
 package org.tallystick.consensus.intake;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +120,7 @@ public final class Proposer {
 
     private boolean hasRecordsToPropose(Partition partition) {
         return backlogs.of(partition).drainedAt != partition.chain.rewinds()
-                && !backlogs.of(partition).queues.isEmpty()
+                && !backlogs.of(partition).queues().isEmpty()
                 && !core.checkpoints().isResuming(partition)
                 && disk.space().takesSlicesFor(partition.id);
     }
@@ -130,6 +131,7 @@ public final class Proposer {
 
     private void propose() {
         var entries = new ArrayList<Proposal.Entry>();
+        var withMore = new ArrayList<Partition>();
 
         int bytes = 0;
         while (!ready.isEmpty()
@@ -146,11 +148,15 @@ public final class Proposer {
                 entries.add(entry);
 
                 bytes += entry.batch().sizeBytes();
+                if (entry.authenticators().isEmpty() || hasRecordsToPropose(partition)) {
+                    withMore.add(partition);
+                }
             }
         }
         if (!entries.isEmpty()) {
             bucket.spend(env.now());
             core.propose(entries);
+            withMore.forEach(Partition::markChanged);
             lanes.onProposed(bytes);
         }
     }
@@ -244,35 +250,37 @@ public final class Proposer {
         Predicate<PublisherQueue.Request> fitsShares = requests.sharesFor(partition, env.wallMillis());
         long governanceHeight = governanceHeightFor(partition);
         Sequences.Trial trial =
-                sequences.trial(Math.max(env.wallMillis(), partition.chain.tip().timeMillis()), governanceHeight);
-        for (Map.Entry<PublisherId, PublisherQueue> entry :
-                backlogs.of(partition).queues.entrySet()) {
-            SequenceState state = sequences.atTip(entry.getKey());
+                sequences.trial(Math.max(env.wallMillis(), partition.chain.tipMillis()), governanceHeight);
+        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
+            SequenceState state = sequences.atTip(queue.first().content().rowKey());
             PublisherQueue.Request next;
-            while ((next = entry.getValue().byFirstSequence.get(state.nextSequence())) != null
-                    && state.isFollowedBy(next.header())) {
+            while ((next = queue.at(state.nextSequence())) != null
+                    && state.isFollowedBy(next.content())) {
                 if (!partitions
                                 .rights()
                                 .allows(
                                         partition.restrictedTopic(),
-                                        next.submission().slice(),
+                                        next.content(),
                                         governanceHeight)
                         || !fitsShares.test(next)
-                        || trial.judge(state, next.header()) != Sequences.Verdict.NEXT) {
+                        || trial.judge(state, next.content()) != Sequences.Verdict.NEXT) {
                     isAnyHeldBack = true;
                     break;
                 }
-                bytes += next.submission().sizeBytes();
+                bytes += next.sizeBytes();
                 if (!chosen.isEmpty()
                         && (bytes > BATCH_BYTES
                                 || chosen.size() == Limits.MAX_BATCH_SLICES
                                 || mustBeApart(chosen.getFirst(), next.submission()))) {
                     chosen.forEach(served ->
-                            sendToBack(partition, served.header().publisher().rowOwner()));
+                            sendToBack(partition, served.slice().publisher().rowOwner()));
                     return chosen;
                 }
                 chosen.add(next.submission());
-                state = SequenceState.after(next.header());
+                if (next == queue.first()) {
+                    requests.onProposed(queue);
+                }
+                state = SequenceState.after(next.content());
             }
         }
         // A checkpoint may make room for a slice that has been held back, and followers then expect it to be logged.
@@ -285,8 +293,7 @@ public final class Proposer {
     }
 
     private void sendToBack(Partition partition, PublisherId publisher) {
-        backlogs.of(partition)
-                .queues
-                .putLast(publisher, backlogs.of(partition).queues.get(publisher));
+        Backlog backlog = backlogs.of(partition);
+        backlog.add(publisher, Objects.requireNonNull(backlog.queues().get(publisher)));
     }
 }

@@ -1,5 +1,10 @@
 package org.tallystick.consensus.intake;
 
+import org.tallystick.ledger.log.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.tallystick.consensus.core.Partition;
@@ -10,10 +15,45 @@ import org.tallystick.ledger.log.Submission;
 
 /** One publisher's slices that wait to be certified in one partition. Only the first is timed. */
 final class PublisherQueue {
-    /** @param origin the member whose allowance it counts against: this one for a local client's */
-    record Request(AuthenticSlice slice, int origin) {
+    static final class Request {
+        private final AuthenticSlice slice;
+        private final Slice content;
+        private final int origin;
+        private final long firstSequence;
+        private final int sizeBytes;
+
+        /** @param origin the member whose allowance it counts against: this one for a local client's */
+        Request(AuthenticSlice slice, int origin) {
+            this.slice = slice;
+            this.origin = origin;
+            content = slice.submission().slice();
+            firstSequence = content.firstSequence();
+            sizeBytes = slice.submission().sizeBytes();
+        }
+
+        AuthenticSlice slice() {
+            return slice;
+        }
+
+        Slice content() {
+            return content;
+        }
+
         Submission submission() {
             return slice.submission();
+        }
+
+        int origin() {
+            return origin;
+        }
+
+        long firstSequence() {
+            return firstSequence;
+        }
+
+        /** That of the submission. */
+        int sizeBytes() {
+            return sizeBytes;
         }
 
         boolean isSigned() {
@@ -21,16 +61,21 @@ final class PublisherQueue {
         }
 
         int issuer() {
-            return header().publisher().app().member();
-        }
-
-        SliceHeader header() {
-            return submission().header();
+            return content.member();
         }
     }
 
     final Partition partition;
-    final NavigableMap<Long, Request> byFirstSequence = new TreeMap<>();
+
+    /** The one with the lowest sequence number. Most queues never have another. */
+    private @Nullable Request first;
+
+    private @Nullable TreeMap<Long, Request> later;
+
+    // Its neighbours among its leader's {@link WaitingSlices}, which it is one of while isCounted.
+    @Nullable PublisherQueue older;
+    @Nullable PublisherQueue newer;
+    boolean isCounted;
 
     /** Since when the first has been first. */
     long since;
@@ -67,12 +112,57 @@ final class PublisherQueue {
     }
 
     Request first() {
-        return byFirstSequence.firstEntry().getValue();
+        return Objects.requireNonNull(first);
+    }
+
+    boolean isEmpty() {
+        return first == null;
+    }
+
+    /** The one that begins with this sequence number. */
+    @Nullable
+    Request at(long sequence) {
+        if (first != null && first.firstSequence == sequence) {
+            return first;
+        }
+        return later == null ? null : later.get(sequence);
+    }
+
+    /** It takes the place of any that begins with the same number. */
+    void put(Request request) {
+        if (first == null || first.firstSequence == request.firstSequence) {
+            first = request;
+            return;
+        }
+        Request higher = request.firstSequence > first.firstSequence ? request : first;
+        first = request.firstSequence > first.firstSequence ? first : request;
+        later = later != null ? later : new TreeMap<>();
+        later.put(higher.firstSequence, higher);
+    }
+
+    void remove(Request request) {
+        if (request == first) {
+            first = later == null || later.isEmpty() ? null : later.pollFirstEntry().getValue();
+        } else if (later != null) {
+            later.remove(request.firstSequence);
+        }
+    }
+
+    /** A copy, in order. */
+    List<Request> all() {
+        var all = new ArrayList<Request>();
+        if (first != null) {
+            all.add(first);
+        }
+        if (later != null) {
+            all.addAll(later.values());
+        }
+        return all;
     }
 
     /** The leader could not tell such a slice from a rival that can never be logged, and may have kept that instead. */
     boolean mayHaveLostToARival() {
-        return first().header().firstSequence() < outOfLineUpTo;
+        return first().firstSequence < outOfLineUpTo;
     }
 
     void restartTimer(long now) {

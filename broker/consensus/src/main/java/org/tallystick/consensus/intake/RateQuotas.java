@@ -133,8 +133,12 @@ public final class RateQuotas {
 
         /** Null unless the member has set a rate for the app. */
         @Nullable
-        Account ownRateOf(AppId app) {
-            Long rate = hasOwnRates ? catalog.rules().appRatesOf(name).get(app.name()) : null;
+        Account ownRateOf(Slice slice) {
+            if (!hasOwnRates) {
+                return null;
+            }
+            AppId app = slice.publisher().app();
+            Long rate = catalog.rules().appRatesOf(name).get(app.name());
             if (rate == null) {
                 return null;
             }
@@ -174,7 +178,7 @@ public final class RateQuotas {
         }
     }
 
-    boolean admitsFromClient(SliceHeader slice, boolean skipsAhead) {
+    boolean admitsFromClient(Slice slice, boolean skipsAhead) {
         // What a slice skips may have been refused a moment ago. It would use up the rate, and wait in vain.
         long mostMicros = skipsAhead ? HOME_MICROS / 2 : HOME_MICROS;
         return !isTrueOfEither(slice, account -> account.worstMicros() > mostMicros)
@@ -182,13 +186,12 @@ public final class RateQuotas {
     }
 
     /** Whether to take a slice from a peer, or to propose one, in a partition with this leader. */
-    boolean admitsFor(int leader, SliceHeader slice) {
+    boolean admitsFor(int leader, Slice slice) {
         return !isTrueOfEither(slice, account -> account.microsWith(leader) > LEADER_MICROS);
     }
 
-    private boolean isOverItsOwnRate(SliceHeader slice, long mostMicros) {
-        AppId app = slice.publisher().app();
-        Account own = payers[app.member()].ownRateOf(app);
+    private boolean isOverItsOwnRate(Slice slice, long mostMicros) {
+        Account own = payers[slice.member()].ownRateOf(slice);
         return own != null && slice.partition() != Catalog.GOVERNANCE_PARTITION && own.worstMicros() > mostMicros;
     }
 
@@ -198,14 +201,13 @@ public final class RateQuotas {
     }
 
     /** True if an honest leader may be dropping this publisher's slices. */
-    boolean excuses(int leader, SliceHeader slice) {
+    boolean excuses(int leader, Slice slice) {
         return isTrueOfEither(slice, account -> account.microsWith(leader) > TIMER_MICROS);
     }
 
     public boolean admitsAll(Batch batch, int leader) {
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size() && env.now() <= anyDeepUntil; i++) {
-            if (isTrueOfEither(slices.get(i).header(), account -> account.hasLongBeenDeepWith(leader))) {
+        for (int i = 0; env.now() <= anyDeepUntil && i < batch.sliceCount(); i++) {
+            if (isTrueOfEither(batch.slice(i), account -> account.hasLongBeenDeepWith(leader))) {
                 return false;
             }
         }
@@ -213,38 +215,45 @@ public final class RateQuotas {
     }
 
     void onTaken(Slice slice) {
-        charge(slice, Account::onTaken);
+        if (slice.partition() != Catalog.GOVERNANCE_PARTITION) {
+            payers[slice.member()].account.onTaken(slice.sizeBytes());
+            chargeApp(slice, Account::onTaken);
+        }
     }
 
     /** Only for live traffic. A replica that catches up would charge hours of it at once. */
-    public void onLogged(Batch batch, int leader) {
+    public void onLogged(List<Batch> batches, int leader) {
         ObjIntConsumer<Account> charge = (account, bytes) -> account.onLogged(leader, bytes);
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
-            charge(slices.get(i), charge);
+        int[] bytesByMember = new int[payers.length];
+        for (Batch batch : batches) {
+            for (int i = 0; i < batch.sliceCount() && batch.partition() != Catalog.GOVERNANCE_PARTITION; i++) {
+                Slice slice = batch.slice(i);
+                bytesByMember[slice.member()] += slice.sizeBytes();
+                chargeApp(slice, charge);
+            }
+        }
+        for (int member = 0; member < payers.length; member++) {
+            if (bytesByMember[member] > 0) {
+                payers[member].account.onLogged(leader, bytesByMember[member]);
+            }
         }
     }
 
     /** The governance log has limits of its own, and a member in debt must still be able to vote. */
-    private boolean isTrueOfEither(SliceHeader slice, Predicate<Account> test) {
-        AppId app = slice.publisher().app();
-        Payer payer = payers[app.member()];
+    private boolean isTrueOfEither(Slice slice, Predicate<Account> test) {
+        Payer payer = payers[slice.member()];
         return slice.partition() != Catalog.GOVERNANCE_PARTITION
-                && (test.test(payer.account) || (payer.hasAppRates && test.test(payer.of(app))));
+                && (test.test(payer.account) || (payer.hasAppRates && test.test(payer.of(slice.publisher().app()))));
     }
 
-    private void charge(Slice slice, ObjIntConsumer<Account> charge) {
-        AppId app = slice.header().publisher().app();
-        Payer payer = payers[app.member()];
-        if (slice.header().partition() != Catalog.GOVERNANCE_PARTITION) {
-            charge.accept(payer.account, slice.sizeBytes());
-            if (payer.hasAppRates) {
-                charge.accept(payer.of(app), slice.sizeBytes());
-            }
-            Account own = payer.ownRateOf(app);
-            if (own != null) {
-                charge.accept(own, slice.sizeBytes());
-            }
+    private void chargeApp(Slice slice, ObjIntConsumer<Account> charge) {
+        Payer payer = payers[slice.member()];
+        if (payer.hasAppRates) {
+            charge.accept(payer.of(slice.publisher().app()), slice.sizeBytes());
+        }
+        Account own = payer.ownRateOf(slice);
+        if (own != null) {
+            charge.accept(own, slice.sizeBytes());
         }
     }
 }

@@ -37,7 +37,7 @@ public final class RelayWindows {
 
         PublisherQueue.Request takeFirst() {
             PublisherQueue.Request first = waiting.remove();
-            waitingBytes -= first.submission().sizeBytes();
+            waitingBytes -= first.sizeBytes();
             return first;
         }
     }
@@ -72,7 +72,7 @@ public final class RelayWindows {
         }
         if (window.waitingBytes < MAX_WAITING_BYTES) {
             window.waiting.add(request);
-            window.waitingBytes += request.submission().sizeBytes();
+            window.waitingBytes += request.sizeBytes();
             crowded.add(window);
         }
         return false;

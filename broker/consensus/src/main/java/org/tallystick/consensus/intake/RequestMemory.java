@@ -1,5 +1,6 @@
 package org.tallystick.consensus.intake;
 
+import org.tallystick.ledger.governance.Catalog;
 import org.agrona.collections.Object2LongHashMap;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
@@ -43,17 +44,22 @@ final class RequestMemory {
     }
 
     boolean hasRoom(PublisherQueue.Request request, boolean isNext) {
-        if (Courier.carriesGovernance(request.header())) {
+        if (isCouriers(request)) {
             return couriersByOrigin[request.origin()][request.issuer()] < (isNext ? 2 : 1) * COURIER_BYTES;
         }
         long reserve = isNext ? RESERVE_BYTES : 0;
         if (request.origin() != self) {
             return byOrigin[request.origin()] < PEER_BYTES + reserve;
         }
-        int issuer = request.header().publisher().app().member();
+        int issuer = request.issuer();
         return byOrigin[self] < LOCAL_BYTES + reserve
                 && (issuer == self || byLocalIssuer[issuer] < guestBytes + reserve / 8)
-                && byLocalPublisher.getValue(request.header().publisher()) < PUBLISHER_BYTES + reserve / 4;
+                && byLocalPublisher.getValue(request.content().publisher()) < PUBLISHER_BYTES + reserve / 4;
+    }
+
+    private static boolean isCouriers(PublisherQueue.Request request) {
+        return request.content().partition() == Catalog.GOVERNANCE_PARTITION
+                && Courier.carriesGovernance(request.content().header());
     }
 
     /** If so, f peers like it would fill no more than a quarter of this node's share at a leader. */
@@ -70,15 +76,15 @@ final class RequestMemory {
     }
 
     private void add(PublisherQueue.Request request, long sign) {
-        long bytes = sign * (request.submission().sizeBytes() + OVERHEAD_BYTES);
-        if (Courier.carriesGovernance(request.header())) {
+        long bytes = sign * (request.sizeBytes() + OVERHEAD_BYTES);
+        if (isCouriers(request)) {
             couriersByOrigin[request.origin()][request.issuer()] += bytes;
             return;
         }
         byOrigin[request.origin()] += bytes;
         if (request.origin() == self) {
-            byLocalIssuer[request.header().publisher().app().member()] += bytes;
-            PublisherId publisher = request.header().publisher();
+            byLocalIssuer[request.issuer()] += bytes;
+            PublisherId publisher = request.content().publisher();
             long total = byLocalPublisher.getValue(publisher) + bytes;
             if (total == 0) {
                 byLocalPublisher.removeKey(publisher);

@@ -1,5 +1,8 @@
 package org.tallystick.consensus.intake;
 
+import java.util.BitSet;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -27,6 +30,9 @@ import org.tallystick.ledger.log.SliceHeader;
  * It also tells {@link Lateness} of each leader's oldest slice, which deposes a bad leader long before this timer would.
  */
 public final class RequestTimers {
+    /** Nearly every round is over within this time, and then costs no timer. It is a small part of the shortest timeout. */
+    public static final long UNTIMED_MICROS = 3 * Timings.TICK_MICROS;
+
     /** So the timers cost no more when thousands of partitions are late. They fire somewhat later instead. */
     static final int PARTITIONS_PER_TICK = 128;
 
@@ -46,18 +52,21 @@ public final class RequestTimers {
     private final CheckpointSchedule checkpoints;
     private final Requests requests;
     private final Pacemaker pacemaker;
-    private final List<Partition> watched = new ArrayList<>();
+    private final List<Partition> partitions;
+    /** By index, those that have work. A batch counts as that only once its round is {@linkplain #UNTIMED_MICROS timed}. */
+    private final BitSet watched = new BitSet();
     /** Those whose leader is unfit, or whose view has yet to be started or renewed. They are looked at in the next tick, without all the others. */
     private final Set<Partition> urgent = new LinkedHashSet<>();
 
     private long sweepBeganAt = Clock.NEVER;
-    /** The sweep runs downwards from here, so that filling a gap from the end of the list makes it miss nothing. */
-    private int cursor;
+    /** The index from which the sweep runs downwards, or -1 between sweeps. */
+    private int cursor = -1;
 
     private long unfit;
 
     public RequestTimers(
             Environment env,
+            List<Partition> partitions,
             PerPartition<Backlog> backlogs,
             Peers peers,
             LeaderTimeout timeout,
@@ -67,6 +76,7 @@ public final class RequestTimers {
             Requests requests,
             Pacemaker pacemaker) {
         this.env = env;
+        this.partitions = partitions;
         this.backlogs = backlogs;
         this.peers = peers;
         this.timeout = timeout;
@@ -85,34 +95,26 @@ public final class RequestTimers {
         if (times.hasFailedLeaders() && partition.isStarted()) {
             times.forgetFailedLeadersIfDone(requests.findOldestLoggable(partition));
         }
-        if (times.hasBatchesToCome() || !backlog.queues.isEmpty()) {
-            if (backlog.watchIndex < 0) {
-                backlog.watchIndex = watched.size();
-                watched.add(partition);
-            }
-            if ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal() || !partition.isStarted()) {
-                urgent.add(partition);
-            }
-        } else if (backlog.watchIndex >= 0) {
-            Partition last = watched.removeLast();
-            if (last != partition) {
-                backlogs.of(last).watchIndex = backlog.watchIndex;
-                watched.set(backlogs.of(last).watchIndex, last);
-            }
-            backlog.watchIndex = -1;
+        boolean hasWork = times.hasBatchesToCome() || !backlog.queues().isEmpty();
+        watched.set(partition.index, hasWork);
+        if (hasWork
+                && ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal() || !partition.isStarted())) {
+            urgent.add(partition);
         }
     }
 
-    /** Only brings what {@link #watch} needs into the processor's cache. The result means nothing. */
-    public long prefetch(Partition partition) {
+    /** A certificate changes nothing for a timer that is not running, unless that has been stretched. */
+    public void onCertified(Partition partition, List<Batch> batches) {
         PartitionTimes times = timeout.timesOf(partition);
-        Backlog backlog = backlogs.of(partition);
-        return times.prefetch() + backlog.drainedAt + backlog.queues.size();
+        times.onCertificate(env.now(), batches);
+        if (watched.get(partition.index) || times.hasFailedLeaders()) {
+            partition.markChanged();
+        }
     }
 
     /** It has work, and its view has not started. */
     public boolean awaitsLeader(Partition partition) {
-        return !partition.isStarted() && backlogs.of(partition).watchIndex >= 0;
+        return !partition.isStarted() && watched.get(partition.index);
     }
 
     public boolean isIdle() {
@@ -131,11 +133,11 @@ public final class RequestTimers {
 
     /** The age of the oldest slice that this replica should have proposed by now, or 0. */
     public long heldUpMicros() {
-        for (Iterator<PublisherQueue> queues = requests.waitingFor(env.self()).iterator();
+        for (Iterator<PublisherQueue> queues = requests.waitingFor(env.self());
                 queues.hasNext();
                 queues.remove()) {
             PublisherQueue queue = queues.next();
-            if (!queue.byFirstSequence.isEmpty() && !isProposed(queue) && requests.isLoggable(queue)) {
+            if (!queue.isEmpty() && !isProposed(queue) && requests.isLoggable(queue)) {
                 return env.since(queue.countsSince);
             }
         }
@@ -149,11 +151,11 @@ public final class RequestTimers {
     private long oldestSliceMicros(int leader, List<PublisherQueue> toCountAnew) {
         long oldest = 0;
         var doubtful = new HashSet<Partition>();
-        Iterator<PublisherQueue> queues = requests.waitingFor(leader).iterator();
+        Iterator<PublisherQueue> queues = requests.waitingFor(leader);
         for (int looked = 0; looked < PARTITIONS_PER_TICK && queues.hasNext(); looked++) {
             PublisherQueue queue = queues.next();
             long waited = timeout.waitedInAll(queue.countsSince);
-            if (queue.byFirstSequence.isEmpty()
+            if (queue.isEmpty()
                     || !requests.isLoggable(queue)
                     || queue.wasHeldBack
                     || queue.mayHaveLostToARival()
@@ -213,8 +215,8 @@ public final class RequestTimers {
     }
 
     private static boolean isProposed(PublisherQueue queue) {
-        SliceHeader header = queue.first().header();
-        return queue.partition.chain.sequences().atTip(header.publisher()).hasPassed(header);
+        Slice slice = queue.first().content();
+        return queue.partition.chain.sequences().atTip(slice.rowKey()).hasPassed(slice);
     }
 
     /** A leader that has frozen needs no witness, and one that has been heard since the slice was late has not. */
@@ -231,26 +233,27 @@ public final class RequestTimers {
     public void tick() {
         long newlyUnfit = peers.unfit() & ~unfit;
         unfit = peers.unfit();
-        for (int i = 0; newlyUnfit != 0 && i < watched.size(); i++) {
-            if ((newlyUnfit >> watched.get(i).leader() & 1) != 0) {
-                urgent.add(watched.get(i));
+        for (int i = watched.nextSetBit(0); newlyUnfit != 0 && i >= 0; i = watched.nextSetBit(i + 1)) {
+            if ((newlyUnfit >> partitions.get(i).leader() & 1) != 0) {
+                urgent.add(partitions.get(i));
             }
         }
         urgent.forEach(this::check);
         urgent.clear();
-        if (cursor == 0 && env.since(sweepBeganAt) >= env.tuning().heartbeatMicros()) {
+        if (cursor < 0 && env.since(sweepBeganAt) >= env.tuning().heartbeatMicros()) {
             sweepBeganAt = env.now();
-            cursor = watched.size();
+            cursor = watched.length() - 1;
         }
-        cursor = Math.min(cursor, watched.size());
-        for (int end = Math.max(0, cursor - PARTITIONS_PER_TICK); cursor > end; ) {
-            check(watched.get(--cursor));
+        cursor = watched.previousSetBit(cursor);
+        for (int left = PARTITIONS_PER_TICK; left > 0 && cursor >= 0; left--) {
+            check(partitions.get(cursor));
+            cursor = watched.previousSetBit(cursor - 1);
         }
     }
 
     /** A node that is cut off, or still fetching what it missed, cannot tell whose fault a delay is. */
     private void check(Partition partition) {
-        if (backlogs.of(partition).watchIndex < 0 || !peers.isCaughtUp()) {
+        if (!watched.get(partition.index) || !peers.isCaughtUp()) {
             return;
         }
         long period = timeout.periodMicros(partition);
@@ -260,7 +263,7 @@ public final class RequestTimers {
             waited = Math.max(waited, timeout.waited(partition, unfinishedSince));
         }
         for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues.values().iterator();
+                        backlogs.of(partition).queues().values().iterator();
                 queues.hasNext(); ) {
             PublisherQueue queue = queues.next();
             if (hasWaitedInVain(queue, period) && requests.isHopeless(queue)) {

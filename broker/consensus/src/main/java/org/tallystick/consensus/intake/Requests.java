@@ -1,5 +1,6 @@
 package org.tallystick.consensus.intake;
 
+import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +59,9 @@ public final class Requests {
 
     private final long[] earlyBytesByOrigin;
 
+    /** By index, the partitions in which slices may wait. Most certificates are for others, and need no look at any backlog. */
+    private final BitSet mayHaveSlices = new BitSet();
+
     public Requests(
             Environment env,
             Partitions partitions,
@@ -96,16 +100,16 @@ public final class Requests {
     }
 
     private void add(PublisherQueue.Request request) {
-        SliceHeader header = request.header();
-        Partition partition = partitions.get(header.partition());
+        Slice slice = request.content();
+        Partition partition = partitions.get(slice.partition());
         if (partition == null) {
             keepEarly(request);
             return;
         }
-        Verdict verdict = judge(partition, header);
+        Verdict verdict = judge(partition, slice);
         if (verdict == Verdict.PASSED) {
             if (isLocal(request)) {
-                env.effects().passed(header);
+                env.effects().passed(slice.header());
             }
         } else if (verdict == Verdict.ID_NOT_VALID) {
             if (isLocal(request) && isAllowed(partition, request)) {
@@ -113,7 +117,7 @@ public final class Requests {
                 // (P8).
                 timeout.timesOf(partition)
                         .wantCheckpoint(
-                                header.publisher().expiresAtMillis(),
+                                slice.publisher().expiresAtMillis(),
                                 env.wallMillis(),
                                 partition.chain.lastCheckpointMillis());
             }
@@ -123,8 +127,8 @@ public final class Requests {
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
         } else if (isLocal(request)
-                ? diskShares.isFullFor(header) || diskShares.isOverItsAppsCap(header)
-                : !diskShares.mayPropose(header)) {
+                ? diskShares.isFullFor(slice) || diskShares.isOverItsAppsCap(slice)
+                : !diskShares.mayPropose(slice)) {
             refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
@@ -138,7 +142,7 @@ public final class Requests {
                         .rights()
                         .allows(
                                 partition.restrictedTopic(),
-                                request.submission().slice(),
+                                request.content(),
                                 partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);
         } else {
@@ -155,10 +159,10 @@ public final class Requests {
     }
 
     private void queue(Partition partition, PublisherQueue.Request request, boolean isNext) {
-        SliceHeader header = request.header();
+        Slice slice = request.content();
         PublisherQueue queue =
-                backlogs.of(partition).queues.get(header.publisher().rowOwner());
-        PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
+                backlogs.of(partition).queues().get(slice.publisher().rowOwner());
+        PublisherQueue.Request rival = queue == null ? null : queue.at(slice.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
         if (rival != null && fitsSharesNow(partition, rival) && !replaces(partition, request, rival)) {
@@ -166,8 +170,8 @@ public final class Requests {
         }
         boolean skipsAhead = queue == null && !isNext;
         if (!(isLocal(request)
-                ? quotas.admitsFromClient(header, skipsAhead)
-                : quotas.admitsFor(partition.leader(), header))) {
+                ? quotas.admitsFromClient(slice, skipsAhead)
+                : quotas.admitsFor(partition.leader(), slice))) {
             refuse(request, Refusal.THROTTLED);
             return;
         }
@@ -180,18 +184,19 @@ public final class Requests {
             return;
         }
         if (isLocal(request)) {
-            quotas.onTaken(request.submission().slice());
+            quotas.onTaken(request.content());
         }
         boolean beginsTurn = queue == null || (rival == null && isNext);
         if (queue == null) {
             queue = new PublisherQueue(partition);
-            backlogs.of(partition).queues.put(header.publisher().rowOwner(), queue);
+            backlogs.of(partition).add(slice.publisher().rowOwner(), queue);
+            mayHaveSlices.set(partition.index);
         } else if (rival != null) {
             release(rival);
         }
-        queue.byFirstSequence.put(header.firstSequence(), request);
+        queue.put(request);
         if (!isNext && !isInLine(partition, request)) {
-            queue.outOfLineUpTo = Math.max(queue.outOfLineUpTo, header.nextSequence());
+            queue.outOfLineUpTo = Math.max(queue.outOfLineUpTo, slice.nextSequence());
         }
         if (beginsTurn) {
             waiting.restart(queue, env.now());
@@ -200,7 +205,7 @@ public final class Requests {
         memory.take(request);
         backlogs.of(partition).drainedAt = -1;
         if (!isLocal(request)) {
-            if (isNext && header.firstSequence() < queue.passedOnUpTo && request.origin() != partition.leader()) {
+            if (isNext && slice.firstSequence() < queue.passedOnUpTo && request.origin() != partition.leader()) {
                 relays.send(partition.leader(), request.submission());
             }
             passOn(queue);
@@ -228,12 +233,12 @@ public final class Requests {
         if (queue.partition.isLeader() || !isNext(queue.partition, queue.first())) {
             return;
         }
-        queue.passedOnUpTo = Math.max(queue.passedOnUpTo, queue.first().header().firstSequence());
-        for (PublisherQueue.Request next; (next = queue.byFirstSequence.get(queue.passedOnUpTo)) != null; ) {
-            if (!next.equals(queue.first()) && !memory.holdsLittleOf(next.origin())) {
+        queue.passedOnUpTo = Math.max(queue.passedOnUpTo, queue.first().content().firstSequence());
+        for (PublisherQueue.Request next; (next = queue.at(queue.passedOnUpTo)) != null; ) {
+            if (next != queue.first() && !memory.holdsLittleOf(next.origin())) {
                 return;
             }
-            queue.passedOnUpTo += next.header().count();
+            queue.passedOnUpTo += next.content().count();
             if (!isLocal(next) && next.origin() != queue.partition.leader()) {
                 relays.send(queue.partition.leader(), next.submission());
             }
@@ -243,11 +248,8 @@ public final class Requests {
     /** The leader still holds what was passed on ahead of its turn. If a small rival could displace it here, any amount would pass (P9). */
     private boolean mustKeep(PublisherQueue queue, PublisherQueue.Request held, PublisherQueue.Request rival) {
         return !isLocal(held)
-                && held.header().firstSequence() < queue.passedOnUpTo
-                && !held.submission()
-                        .slice()
-                        .digest()
-                        .equals(rival.submission().slice().digest());
+                && held.content().firstSequence() < queue.passedOnUpTo
+                && !held.content().isSameAs(rival.content());
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
@@ -256,7 +258,7 @@ public final class Requests {
         if (isInLine != isInLine(partition, rival)) {
             return isInLine;
         }
-        int bySession = Long.compare(request.header().session(), rival.header().session());
+        int bySession = Long.compare(request.content().session(), rival.content().session());
         if (bySession != 0) {
             return bySession > 0;
         }
@@ -270,9 +272,9 @@ public final class Requests {
 
     /** False if it follows a session that this replica does not know to be the last. That may be a lost one, however high. */
     private static boolean isInLine(Partition partition, PublisherQueue.Request request) {
-        SliceHeader header = request.header();
-        return partition.chain.certifiedSequence(header.publisher()).leadsTo(header)
-                || partition.chain.sequences().atTip(header.publisher()).leadsTo(header);
+        Slice slice = request.content();
+        return partition.chain.sequences().certified(slice.rowKey()).leadsTo(slice)
+                || partition.chain.sequences().atTip(slice.rowKey()).leadsTo(slice);
     }
 
     private void keepEarly(PublisherQueue.Request request) {
@@ -283,9 +285,9 @@ public final class Requests {
         int origin = request.origin();
         ArrayDeque<PublisherQueue.Request> early = earlyByOrigin.get(origin);
         early.add(request);
-        earlyBytesByOrigin[origin] += request.submission().sizeBytes();
+        earlyBytesByOrigin[origin] += request.sizeBytes();
         while (earlyBytesByOrigin[origin] > MAX_EARLY_BYTES_PER_PEER) {
-            earlyBytesByOrigin[origin] -= early.removeFirst().submission().sizeBytes();
+            earlyBytesByOrigin[origin] -= early.removeFirst().sizeBytes();
         }
     }
 
@@ -304,21 +306,21 @@ public final class Requests {
     boolean dropUnsigned(Partition partition, int issuer) {
         boolean hadSlices = false;
         for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues.values().iterator();
+                        backlogs.of(partition).queues().values().iterator();
                 queues.hasNext(); ) {
             PublisherQueue queue = queues.next();
             if (queue.first().issuer() != issuer) {
                 continue;
             }
             hadSlices = true;
-            for (PublisherQueue.Request request : List.copyOf(queue.byFirstSequence.values())) {
+            for (PublisherQueue.Request request : queue.all()) {
                 if (!request.isSigned()) {
-                    queue.byFirstSequence.remove(request.header().firstSequence());
+                    queue.remove(request);
                     release(request);
                     refuse(request, Refusal.BUSY);
                 }
             }
-            if (queue.byFirstSequence.isEmpty()) {
+            if (queue.isEmpty()) {
                 queues.remove();
             }
         }
@@ -338,8 +340,8 @@ public final class Requests {
             Sequences sequences = partition.chain.sequences();
             drop(
                     partition,
-                    request -> !quotas.admitsFor(partition.leader(), request.header())
-                            && !sequences.atTip(request.header().publisher()).hasPassed(request.header()),
+                    request -> !quotas.admitsFor(partition.leader(), request.content())
+                            && !sequences.atTip(request.content().rowKey()).hasPassed(request.content()),
                     Refusal.THROTTLED);
         }
     }
@@ -347,25 +349,25 @@ public final class Requests {
     /** A slice may have been waiting since before its member's share was full. Its home sends it again, and that wakes the leader. */
     void dropOverDiskShare(Partition partition) {
         if (diskShares.isAnyFull()) {
-            drop(partition, request -> !diskShares.mayPropose(request.header()), Refusal.OVER_DISK_SHARE);
+            drop(partition, request -> !diskShares.mayPropose(request.content()), Refusal.OVER_DISK_SHARE);
         }
     }
 
     private boolean drop(Partition partition, Predicate<PublisherQueue.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
         for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues.values().iterator();
+                        backlogs.of(partition).queues().values().iterator();
                 queues.hasNext(); ) {
             PublisherQueue queue = queues.next();
-            for (PublisherQueue.Request request : List.copyOf(queue.byFirstSequence.values())) {
+            for (PublisherQueue.Request request : queue.all()) {
                 if (isUnwanted.test(request)) {
                     hadAny = true;
-                    queue.byFirstSequence.remove(request.header().firstSequence());
+                    queue.remove(request);
                     release(request);
                     refuse(request, reason);
                 }
             }
-            if (queue.byFirstSequence.isEmpty()) {
+            if (queue.isEmpty()) {
                 queues.remove();
                 partition.markChanged();
             }
@@ -392,7 +394,7 @@ public final class Requests {
     }
 
     private static boolean isSignedBeforeRecovery(Partition partition, PublisherQueue.Request request) {
-        return !partition.isSignedForLastRecovery(request.submission().slice());
+        return !partition.isSignedForLastRecovery(request.content());
     }
 
     /** For a node that has found its governance log to be a lost branch. */
@@ -405,21 +407,32 @@ public final class Requests {
                         .rights()
                         .allowsNow(
                                 partition.restrictedTopic(),
-                                request.submission().slice())
-                && !partition.chain.sequences().isBarred(request.header());
+                                request.content())
+                && !partition.chain.sequences().isBarred(request.content());
     }
 
     public void onCertified(Partition partition, List<Batch> batches) {
-        for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
-            for (Slice slice : batches.get(i).slices()) {
-                PublisherQueue queue = backlogs.of(partition)
-                        .queues
-                        .get(slice.header().publisher().rowOwner());
+        if (!mayHaveSlices.get(partition.index)) {
+            return;
+        }
+        Backlog backlog = backlogs.of(partition);
+        for (int i = 0; i < batches.size(); i++) {
+            Batch batch = batches.get(i);
+            for (int index = 0; index < batch.sliceCount() && !backlog.queues().isEmpty(); index++) {
+                Slice slice = batch.slice(index);
+                PublisherQueue queue = backlog.queues().get(slice.publisher().rowOwner());
                 if (queue != null) {
                     dropPassed(partition, queue, slice);
                 }
             }
         }
+        mayHaveSlices.set(partition.index, !backlog.queues().isEmpty());
+        partition.markChanged();
+    }
+
+    /** Only brings the start of what {@link #onCertified} needs into the processor's cache. The result means nothing. */
+    public long prefetch(Partition partition) {
+        return mayHaveSlices.get(partition.index) ? backlogs.of(partition).queues().size() : 0;
     }
 
     /**
@@ -427,26 +440,26 @@ public final class Requests {
      * keep them out for ever by making its followers jump (P6).
      */
     public void reconsider(Partition partition) {
-        for (PublisherQueue queue : List.copyOf(backlogs.of(partition).queues.values())) {
-            PublisherId publisher = queue.first().header().publisher();
-            SequenceState state = partition.chain.certifiedSequence(publisher);
+        for (PublisherQueue queue : List.copyOf(backlogs.of(partition).queues().values())) {
+            PublisherId publisher = queue.first().content().publisher();
+            SequenceState state = partition.chain.sequences().certified(publisher.rowKey());
             PublisherQueue.Request first = queue.first();
-            for (PublisherQueue.Request request : List.copyOf(queue.byFirstSequence.values())) {
-                if (state.hasPassed(request.header())) {
-                    queue.byFirstSequence.remove(request.header().firstSequence());
+            for (PublisherQueue.Request request : queue.all()) {
+                if (state.hasPassed(request.content())) {
+                    queue.remove(request);
                     release(request);
                     if (isLocal(request)) {
-                        env.effects().passed(request.header());
+                        env.effects().passed(request.content().header());
                     }
                 }
             }
-            if (queue.byFirstSequence.isEmpty()) {
-                backlogs.of(partition).queues.remove(publisher.rowOwner());
+            if (queue.isEmpty()) {
+                backlogs.of(partition).remove(publisher.rowOwner());
                 waiting.remove(queue);
                 continue;
             }
             // The jump may also have passed over what its first slice was waiting for.
-            if (!first.equals(queue.first()) || queue.wasHeldBack) {
+            if (first != queue.first() || queue.wasHeldBack) {
                 waiting.restart(queue, env.now());
                 queue.wasHeldBack = !isNext(partition, queue.first());
             }
@@ -456,26 +469,24 @@ public final class Requests {
     }
 
     private void dropPassed(Partition partition, PublisherQueue queue, Slice logged) {
-        SequenceState state = SequenceState.after(logged.header());
+        SequenceState state = SequenceState.after(logged);
         // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as
         // long as it likes.
         // Nor does one count whose ID a slower clock did not allow yet: the leader had to wait for it to be repeated.
         boolean wasAwaited = !queue.wasHeldBack
                 && !queue.mayHaveLostToARival()
-                && logged.header()
-                        .publisher()
-                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis(), levelOf(partition))
-                && queue.first().submission().slice().digest().equals(logged.digest());
-        while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
-            PublisherQueue.Request request =
-                    queue.byFirstSequence.pollFirstEntry().getValue();
+                && logged.isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis(), levelOf(partition))
+                && queue.first().content().isSameAs(logged);
+        while (!queue.isEmpty() && state.hasPassed(queue.first().content())) {
+            PublisherQueue.Request request = queue.first();
+            queue.remove(request);
             release(request);
-            if (isLocal(request) && !request.submission().slice().digest().equals(logged.digest())) {
-                env.effects().passed(request.header());
+            if (isLocal(request) && !request.content().isSameAs(logged)) {
+                env.effects().passed(request.content().header());
             }
         }
-        if (queue.byFirstSequence.isEmpty()) {
-            backlogs.of(partition).queues.remove(logged.header().publisher().rowOwner());
+        if (queue.isEmpty()) {
+            backlogs.of(partition).remove(logged.publisher().rowOwner());
         } else if (!isLocal(queue.first())) {
             passOn(queue);
         }
@@ -483,12 +494,17 @@ public final class Requests {
         waiting.restart(queue, env.now());
     }
 
-    Set<PublisherQueue> waitingFor(int leader) {
+    Iterator<PublisherQueue> waitingFor(int leader) {
         return waiting.of(leader);
     }
 
+    /** Its first slice is in a batch, so this leader no longer holds it up. */
+    void onProposed(PublisherQueue queue) {
+        waiting.remove(queue);
+    }
+
     void includeInherited(Partition partition) {
-        backlogs.of(partition).queues.values().forEach(waiting::includeInherited);
+        backlogs.of(partition).queues().values().forEach(waiting::includeInherited);
     }
 
     /** True if nothing but the leader keeps its first slice out of the log. */
@@ -498,7 +514,7 @@ public final class Requests {
 
     /** Where this node's disk is out of room the leader's probably is too, and the next leader's would be. */
     private boolean isExcused(PublisherQueue queue) {
-        SliceHeader first = queue.first().header();
+        Slice first = queue.first().content();
         return !disk.space().takesSlicesFor(queue.partition.id)
                 || disk.isStoreFull()
                 || quotas.excuses(queue.partition.leader(), first);
@@ -535,7 +551,7 @@ public final class Requests {
 
     long findOldestLoggable(Partition partition) {
         long oldest = Clock.NEVER;
-        for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
+        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
             if ((oldest == Clock.NEVER || queue.since < oldest) && isLoggable(queue)) {
                 oldest = queue.since;
             }
@@ -545,10 +561,10 @@ public final class Requests {
 
     /** True if the log would take it next. */
     private boolean isNext(Partition partition, PublisherQueue.Request request) {
-        return judge(partition, request.header()) == Verdict.NEXT && fitsSharesOfEveryLeader(partition, request);
+        return judge(partition, request.content()) == Verdict.NEXT && fitsSharesOfEveryLeader(partition, request);
     }
 
-    private Verdict judge(Partition partition, SliceHeader slice) {
+    private Verdict judge(Partition partition, Slice slice) {
         return partition
                 .chain
                 .sequences()
@@ -562,7 +578,7 @@ public final class Requests {
      */
     boolean isValidForEveryLeader(PublisherQueue queue) {
         Partition partition = queue.partition;
-        PublisherId publisher = queue.first().header().publisher();
+        PublisherId publisher = queue.first().content().publisher();
         long marginMillis = 2 * env.tuning().clockToleranceMillis();
         return isValidAt(partition, publisher, env.wallMillis() - marginMillis)
                 && isValidAt(partition, publisher, env.wallMillis() + marginMillis);
@@ -585,18 +601,18 @@ public final class Requests {
         return height < partitions.governanceHeight()
                 && (height < partition.placedAt
                         || first.slice().isIssuedAfter(epochs.at(height))
-                        || partition.chain.sequences().isFullFor(first.header(), height)
+                        || partition.chain.sequences().isFullFor(first.content(), height)
                         || !partitions
                                 .rights()
                                 .allows(
                                         partition.restrictedTopic(),
-                                        first.submission().slice(),
+                                        first.content(),
                                         height));
     }
 
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
     private static long nextBatchMillis(Partition partition, long clockMillis) {
-        return Math.max(clockMillis, partition.chain.certified().timeMillis());
+        return Math.max(clockMillis, partition.chain.certifiedMillis());
     }
 
     private boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
@@ -609,12 +625,12 @@ public final class Requests {
 
     /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
     private boolean fitsSharesOfEveryLeader(Partition partition, PublisherQueue.Request request) {
-        return sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
+        return partition.id != Catalog.GOVERNANCE_PARTITION || sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
                 .test(request);
     }
 
     private boolean fitsSharesNow(Partition partition, PublisherQueue.Request request) {
-        return sharesFor(partition, env.wallMillis()).test(request);
+        return partition.id != Catalog.GOVERNANCE_PARTITION || sharesFor(partition, env.wallMillis()).test(request);
     }
 
     /** Like {@link Partitions#governanceSharesFor}, for waiting slices, whose cost is known. */
@@ -624,7 +640,7 @@ public final class Requests {
         }
         GovernanceShares.Trial trial = partitions.catalog().shares().trial(timeMillis);
         return request ->
-                trial.admit(request.header().publisher().app(), request.slice().governanceCostBytes());
+                trial.admit(request.content().publisher().app(), request.slice().governanceCostBytes());
     }
 
     /**
@@ -634,7 +650,7 @@ public final class Requests {
     public long longestWaitMicros() {
         long longest = 0;
         for (Partition partition : partitions.all()) {
-            for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
+            for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
                 if (env.since(queue.since) > longest && isNext(partition, queue.first())) {
                     longest = env.since(queue.since);
                 }
@@ -644,12 +660,12 @@ public final class Requests {
     }
 
     public void onRenewed(Partition partition) {
-        backlogs.of(partition).queues.values().forEach(queue -> waiting.onRenewed(queue, env.now()));
+        backlogs.of(partition).queues().values().forEach(queue -> waiting.onRenewed(queue, env.now()));
     }
 
     public void onNewLeader(Partition partition) {
         backlogs.of(partition).hasNewLeader = true;
-        backlogs.of(partition).queues.values().forEach(waiting::remove);
+        backlogs.of(partition).queues().values().forEach(waiting::remove);
         windows.onNewLeader();
     }
 
@@ -660,7 +676,7 @@ public final class Requests {
             return;
         }
         backlog.hasNewLeader = false;
-        for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
+        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
             queue.shownAt = Clock.NEVER;
             queue.resentAt = Clock.NEVER;
             sendLocal(partition.leader(), queue);
@@ -728,7 +744,7 @@ public final class Requests {
     }
 
     private void sendLocal(int member, PublisherQueue queue) {
-        for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
+        for (PublisherQueue.Request request : queue.all()) {
             if (isLocal(request)) {
                 queue.relayedAt = env.now();
                 relay(member, request);
@@ -738,12 +754,12 @@ public final class Requests {
 
     /** True if no leader could log its first slice at present. */
     boolean isHopeless(PublisherQueue queue) {
-        return diskShares.isFullFor(queue.first().header()) || !isNext(queue.partition, queue.first());
+        return diskShares.isFullFor(queue.first().content()) || !isNext(queue.partition, queue.first());
     }
 
     /** The caller removes the queue from its backlog. */
     void giveUp(PublisherQueue queue) {
-        for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
+        for (PublisherQueue.Request request : queue.all()) {
             release(request);
             refuse(request, reasonToGiveUp(queue.partition, request));
         }
@@ -752,13 +768,13 @@ public final class Requests {
     }
 
     private Refusal reasonToGiveUp(Partition partition, PublisherQueue.Request request) {
-        if (diskShares.isFullFor(request.header())) {
+        if (diskShares.isFullFor(request.content())) {
             return Refusal.OVER_DISK_SHARE;
-        } else if (partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose())
+        } else if (partition.chain.sequences().isFullFor(request.content(), partitions.governanceHeightToPropose())
                 || !fitsSharesOfEveryLeader(partition, request)) {
             return Refusal.OVER_QUOTA;
         }
-        return isValidAt(partition, request.header().publisher(), env.wallMillis())
+        return isValidAt(partition, request.content().publisher(), env.wallMillis())
                 ? Refusal.SEQUENCE_GAP
                 : Refusal.BUSY;
     }
@@ -775,7 +791,7 @@ public final class Requests {
 
     private void refuse(PublisherQueue.Request request, Refusal reason) {
         if (isLocal(request)) {
-            env.effects().refused(request.header(), reason);
+            env.effects().refused(request.content().header(), reason);
         }
     }
 

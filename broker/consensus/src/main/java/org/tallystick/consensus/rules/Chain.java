@@ -27,12 +27,26 @@ public final class Chain {
     private final Holdings holdings;
     private Retention retention;
 
-    /** The one line of held batches that this replica backs in its present view, from the certified head up. */
-    private final List<Link> backed = new ArrayList<>(2);
-
-    private long backedBytes;
+    // The certified head, as numbers. With thousands of partitions each further object is a cache miss.
+    private final int partition;
+    private long certifiedHeight;
     private long rewinds;
-    private ChainHead certified;
+    private long backedBytes;
+    private long certifiedOffset;
+    private long certifiedMillis;
+    private long certifiedUnder;
+    private long hashA;
+    private long hashB;
+    private long hashC;
+    private long hashD;
+
+    /**
+     * The one line of held batches that this replica backs in its present view, from the certified head up. Null if there are none. A
+     * new list lies in the cache, beside those of the bundle's other partitions.
+     */
+    private @Nullable ArrayList<Link> backed;
+
+    private int backedCount;
     private LogSummary summary;
 
     /** The same log's summary from a lower trim point, while its own lacks marks. It is not stored. */
@@ -41,8 +55,8 @@ public final class Chain {
     private final Sequences sequences;
     private @Nullable UnbackedBatches unbacked;
 
-    // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
-    private long certifiedHeight;
+    // Copies of what the retention and the summary say.
+    private long checkpointIntervalBytes;
     private long checkpointDueAtMillis;
     private long dueButForTrimsAtMillis;
 
@@ -52,8 +66,9 @@ public final class Chain {
         this.summary = summary.copy();
         holdings.charge(summary);
         this.sequences = sequences;
-        this.certified = certified;
-        onHeadMoved();
+        partition = certified.partition();
+        setCertified(certified);
+        updateCheckpointDue();
     }
 
     /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
@@ -63,6 +78,7 @@ public final class Chain {
     }
 
     private void updateCheckpointDue() {
+        checkpointIntervalBytes = retention.checkpointIntervalBytes();
         dueButForTrimsAtMillis = Math.min(
                 fullest().markDueAtMillis(retention), summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
         checkpointDueAtMillis = Math.min(dueButForTrimsAtMillis, fullest().checkpointDueAtMillis(retention));
@@ -96,17 +112,14 @@ public final class Chain {
         }
     }
 
-    /** Only brings its heads into the processor's cache. The result means nothing. */
+    /** Only brings this object into the processor's cache. The result means nothing. */
     public long prefetch() {
-        return backedBytes
-                + tipHeight()
-                + certified.height()
-                + certified.hash().a()
-                + certified.hash().d();
+        return certifiedHeight + hashB + checkpointIntervalBytes + (unbacked == null ? 0 : 1);
     }
 
-    public long prefetchSummary() {
-        return summary.prefetch();
+    /** The same, for what a certificate changes. Call it with each depth in turn. */
+    public long prefetchSummary(int depth) {
+        return summary.prefetch(depth);
     }
 
     public Retention retention() {
@@ -114,7 +127,8 @@ public final class Chain {
     }
 
     public ChainHead certified() {
-        return certified;
+        var hash = new Digest(hashA, hashB, hashC, hashD);
+        return new ChainHead(partition, certifiedHeight, certifiedOffset, certifiedMillis, certifiedUnder, hash);
     }
 
     public long certifiedHeight() {
@@ -125,9 +139,27 @@ public final class Chain {
         return sequences;
     }
 
+    private List<Link> backed() {
+        return backed == null ? List.of() : backed;
+    }
+
     /** What the next batch must follow. */
     public ChainHead tip() {
-        return backed.isEmpty() ? certified : backed.getLast().batch().head();
+        return backed == null ? certified() : backed.getLast().batch().head();
+    }
+
+    public long tipMillis() {
+        return backed == null ? certifiedMillis : backed.getLast().batch().timeMillis();
+    }
+
+    public long certifiedMillis() {
+        return certifiedMillis;
+    }
+
+    public boolean endsIn(Digest hash) {
+        return backed == null
+                ? hash.hasWords(hashA, hashB, hashC, hashD)
+                : backed.getLast().batch().hasHash(hash);
     }
 
     /** Rises whenever the tip moves in any other way than by {@link #back}. */
@@ -136,32 +168,32 @@ public final class Chain {
     }
 
     public long tipHeight() {
-        return certifiedHeight + backed.size();
+        return certifiedHeight + backedCount;
     }
 
     public @Nullable Batch lastBacked() {
-        return backed.isEmpty() ? null : backed.getLast().batch();
+        return backed == null ? null : backed.getLast().batch();
     }
 
     public boolean backsLessThan(int batches, long bytes) {
-        return backed.size() < batches && backedBytes < bytes;
+        return backedCount < batches && backedBytes < bytes;
     }
 
     /** If so, it holds the batch and all its ancestors. */
-    private boolean backs(Batch batch) {
-        return isFirstBacked(batch) || backedAt(batch.height(), batch.hash()) != null;
+    public boolean backs(long height, Digest hash) {
+        return backedAt(height, hash) != null;
     }
 
     private boolean isFirstBacked(Batch batch) {
-        return !backed.isEmpty() && backed.getFirst().batch().isSameAs(batch);
+        return backed != null && backed.getFirst().batch().isSameAs(batch);
     }
 
     private @Nullable Batch backedAt(long height, Digest hash) {
-        if (height <= certifiedHeight || height > tipHeight()) {
+        if (backed == null || height <= certifiedHeight || height > tipHeight()) {
             return null;
         }
         Batch batch = backed.get((int) (height - certifiedHeight - 1)).batch();
-        return batch.hash().equals(hash) ? batch : null;
+        return batch.hasHash(hash) ? batch : null;
     }
 
     private @Nullable Batch heldAt(long height, Digest hash) {
@@ -170,11 +202,7 @@ public final class Chain {
     }
 
     private @Nullable Batch heldParentOf(Batch batch) {
-        return heldAt(batch.height() - 1, batch.header().parent());
-    }
-
-    public SequenceState certifiedSequence(PublisherId publisher) {
-        return sequences.certified(publisher);
+        return heldAt(batch.height() - 1, batch.parent());
     }
 
     public long checkpointDueAtMillis() {
@@ -198,7 +226,7 @@ public final class Chain {
      * fits its members' shares, or follows a change of the roster, is the same at every replica.
      */
     public boolean awaitsGovernanceCertificate() {
-        return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
+        return partition == Catalog.GOVERNANCE_PARTITION && backed != null;
     }
 
     public long lastCheckpointMillis() {
@@ -218,7 +246,7 @@ public final class Chain {
     }
 
     public boolean backsCheckpoint() {
-        for (Link link : backed) {
+        for (Link link : backed()) {
             if (link.batch().checkpoint() != null) {
                 return true;
             }
@@ -258,8 +286,8 @@ public final class Chain {
     }
 
     private LogSummary atTip(LogSummary atHead) {
-        LogSummary atTip = backed.isEmpty() ? atHead : atHead.copy();
-        for (Link link : backed) {
+        LogSummary atTip = backed == null ? atHead : atHead.copy();
+        for (Link link : backed()) {
             atTip.add(link.batch());
         }
         return atTip;
@@ -267,7 +295,7 @@ public final class Chain {
 
     /** Holds a batch without backing it. Returns false if it was held already. */
     public boolean hold(Batch batch, int onTheWordOf) {
-        boolean isNew = !backs(batch) && unbacked().add(batch, onTheWordOf);
+        boolean isNew = !backs(batch.height(), batch.hash()) && unbacked().add(batch, onTheWordOf);
         if (isNew) {
             holdings.charge(onTheWordOf, batch);
         }
@@ -279,7 +307,7 @@ public final class Chain {
     }
 
     public boolean holdsUncertified() {
-        return !backed.isEmpty() || unbacked != null;
+        return backed != null || unbacked != null;
     }
 
     /** Adds the hashes of that batch and of its ancestors, as far as they are held and not certified. */
@@ -291,11 +319,11 @@ public final class Chain {
 
     /** Stops backing the batches that are not in {@code line}. They stay held. Returns true if there were any. */
     public boolean backNoMoreThan(Set<Digest> line) {
-        List<Batch> kept = backed.stream()
+        List<Batch> kept = backed().stream()
                 .map(Link::batch)
                 .takeWhile(batch -> line.contains(batch.hash()))
                 .toList();
-        boolean isShorter = kept.size() < backed.size();
+        boolean isShorter = kept.size() < backedCount;
         if (isShorter) {
             backOnly(kept);
         }
@@ -304,7 +332,7 @@ public final class Chain {
 
     /** Charges {@code leader} for the backed batches that are not in {@code line}. */
     public void chargeBackedBeyond(Set<Digest> line, int leader) {
-        for (int i = 0; i < backed.size(); i++) {
+        for (int i = 0; backed != null && i < backedCount; i++) {
             Link link = backed.get(i);
             if (!line.contains(link.batch().hash())) {
                 holdings.release(link.chargedTo(), link.batch());
@@ -360,7 +388,7 @@ public final class Chain {
                 return null;
             }
             if (batch.height() <= certifiedHeight + 1) {
-                return certified.isFollowedBy(batch.header()) ? List.copyOf(reversed.reversed()) : null;
+                return batch.follows(certified()) ? List.copyOf(reversed.reversed()) : null;
             }
         }
         return null;
@@ -398,6 +426,10 @@ public final class Chain {
         if (entry == null) {
             holdings.charge(onTheWordOf, next);
         }
+        if (backed == null) {
+            backed = new ArrayList<>(2);
+        }
+        backedCount++;
         backed.add(new Link(next, entry == null ? onTheWordOf : entry.chargedTo()));
         sequences.back(next);
         backedBytes += next.sizeBytes();
@@ -406,15 +438,16 @@ public final class Chain {
 
     /** The path's batches are all held. Those that were backed stay held. */
     public void backOnly(List<Batch> path) {
-        for (Link link : backed) {
+        for (Link link : backed()) {
             unbacked().add(link.batch(), link.chargedTo());
         }
-        if (!backed.isEmpty()) {
+        if (backed != null) {
             sequences.giveUpBacked();
             updateCheckpointDue();
         }
         rewinds++;
-        backed.clear();
+        backed = null;
+        backedCount = 0;
         backedBytes = 0;
         path.forEach(batch -> back(batch, Holdings.NOBODY));
     }
@@ -422,41 +455,58 @@ public final class Chain {
     /** Jumps to a trim point above the certified head, as the batches in between are gone everywhere. */
     public void skipTo(LogStart start) {
         backOnly(List.of());
-        certified = start.snapshot().head();
+        setCertified(start.snapshot().head());
         holdings.release(summary);
         summary = LogSummary.at(start);
         fuller = null;
         sequences.reset(start.sequences());
-        onHeadMoved();
+        updateCheckpointDue();
+        dropUnbackedRivals();
     }
 
     /** Moves the certified head along a path. Backed batches that the path contradicts are given up. */
     public void certify(List<Batch> path) {
+        boolean movesCheckpoint = false;
         for (int i = 0; i < path.size(); i++) {
             Batch batch = path.get(i);
             if (!isFirstBacked(batch)) {
                 backOnly(List.of(batch));
             }
-            Link link = backed.removeFirst();
+            Link link = Objects.requireNonNull(backed).removeFirst();
+            if (--backedCount == 0) {
+                backed = null;
+            }
             backedBytes -= batch.sizeBytes();
             holdings.release(link.chargedTo(), batch);
-            sequences.certify(batch);
+            movesCheckpoint |= sequences.certify(batch) || summary.movesMarkDue(batch, checkpointIntervalBytes);
             holdings.add(summary, batch);
             if (fuller != null) {
                 fuller.add(batch);
                 fuller = summary.lacksMarks() ? fuller : null;
             }
-            certified = batch.head();
+            setCertified(batch.head());
         }
-        onHeadMoved();
+        if (movesCheckpoint) {
+            updateCheckpointDue();
+        }
+        dropUnbackedRivals();
     }
 
-    private void onHeadMoved() {
-        certifiedHeight = certified.height();
-        updateCheckpointDue();
-        if (unbacked != null && !unbacked.isEmpty()) {
-            unbacked.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
+    private void setCertified(ChainHead head) {
+        certifiedHeight = head.height();
+        certifiedOffset = head.nextOffset();
+        certifiedMillis = head.timeMillis();
+        certifiedUnder = head.governanceHeight();
+        hashA = head.hash().a();
+        hashB = head.hash().b();
+        hashC = head.hash().c();
+        hashD = head.hash().d();
+    }
+
+    private void dropUnbackedRivals() {
+        if (unbacked != null) {
+            unbacked.keepDescendantsOf(certified(), batch -> heldParentOf(batch) != null);
+            unbacked = unbacked.isEmpty() ? null : unbacked;
         }
-        unbacked = unbacked == null || unbacked.isEmpty() ? null : unbacked;
     }
 }

@@ -100,7 +100,7 @@ public final class Holdings {
 
     private void count(LogSummary partition, int sign) {
         partition.addRetainedTo(retainedBytes, sign);
-        int id = partition.start().head().partition();
+        int id = partition.partition();
         if (holdsRegisters(id)) {
             partition.addRetainedTo(registerBytes, sign);
         } else if (id != Catalog.GOVERNANCE_PARTITION) {
@@ -118,12 +118,11 @@ public final class Holdings {
         }
         long tableBytes = partition.tableBytesPerSlice(batch);
         boolean isOfRegisters = holdsRegisters(batch.partition());
-        partition.add(
+        partition.addRecords(
                 batch, isOfRegisters || batch.partition() == Catalog.GOVERNANCE_PARTITION ? (_, _) -> {} : countForApp);
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
-            int member = slices.get(i).header().publisher().app().member();
-            long bytes = RetainedBytes.costOf(slices.get(i)) + tableBytes;
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            int member = batch.slice(i).member();
+            long bytes = RetainedBytes.costOf(batch.slice(i)) + tableBytes;
             retainedBytes[member] += bytes;
             registerBytes[member] += isOfRegisters ? bytes : 0;
         }

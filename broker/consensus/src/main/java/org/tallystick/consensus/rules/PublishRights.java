@@ -1,5 +1,6 @@
 package org.tallystick.consensus.rules;
 
+import org.tallystick.ledger.log.PublisherId;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.governance.Catalog;
@@ -43,10 +44,10 @@ public final class PublishRights {
 
     /** For a batch whose governance height this replica has. */
     public boolean allowsAll(@Nullable TopicHistory restricted, Batch batch) {
-        if (isUnrestricted(restricted) && batch.header().level() >= FormatLevel.SECOND) {
+        if (isUnrestricted(restricted) && batch.level() >= FormatLevel.SECOND) {
             return true;
         }
-        long named = batch.header().governanceHeight();
+        long named = batch.governanceHeight();
         long recent = settledHeight();
         for (Slice slice : batch.slices()) {
             if (!allows(restricted, slice, named) || (recent > named && !allows(restricted, slice, recent))) {
@@ -57,18 +58,18 @@ public final class PublishRights {
     }
 
     public boolean allows(@Nullable TopicHistory restricted, Slice slice, long height) {
-        if (slice.header().publisher().isAppWide() && catalog.levelAt(height) < FormatLevel.SECOND) {
+        if (slice.expiresAtMillis() == PublisherId.APP_WIDE && catalog.levelAt(height) < FormatLevel.SECOND) {
             return false;
         }
         if (isUnrestricted(restricted)) {
             return true;
         }
-        AppId app = slice.header().publisher().app();
+        AppId app = slice.publisher().app();
         if (app.member() >= catalog.roster().members().size() || Enactment.isWithdrawn(slice, catalog, height)) {
             return false;
         }
         String member = catalog.roster().memberName(app.member());
-        return catalog.publisherRules().endedAt(slice.header().publisher()) > height
+        return catalog.publisherRules().endedAt(slice.publisher()) > height
                 && (restricted == null
                         || restricted.at(height).access().publishers().includes(member, app.name()));
     }

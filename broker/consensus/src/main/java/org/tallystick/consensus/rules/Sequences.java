@@ -25,7 +25,12 @@ import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 
-/** Where each publisher stands in one partition: in the certified log, and at the tip of the chain that the replica backs. */
+/**
+ * Where each publisher stands in one partition: in the certified log, and at the tip of the chain that the replica backs.
+ *
+ * <p>A row holds both, and names the batch that last moved it. Once that batch is certified the two are the same, so most certificates
+ * need not visit their rows. The certified columns are then out of date, but for the owner and for whether the row is in use.
+ */
 public final class Sequences {
     // The table proper is the one at the tip, since that is what a checkpoint describes.
     private static final int SESSION_AT_TIP = SequenceTable.SESSION;
@@ -37,12 +42,22 @@ public final class Sequences {
     /** Tells apart the renewable IDs that share a row, by their expiry. */
     private static final int OWNER = NEXT + 1;
 
+    /** The number of the batch that last moved the row's tip. */
+    private static final int MOVED_BY = OWNER + 1;
+
     private final Catalog catalog;
 
     /** Null for the governance log. */
     private final @Nullable TopicHistory topic;
 
     private SequenceTable rows;
+
+    // Batches are numbered as they are backed.
+    private long lastBacked;
+    private long lastCertified;
+
+    /** The certificates of the batches up to this one must visit their rows. */
+    private long lastToVisit;
 
     // Both are over all rows, certified or only backed, so that most questions need no look at any.
     private long firstExpiryMillis;
@@ -66,7 +81,7 @@ public final class Sequences {
 
     /** Call it only while nothing is backed. */
     public void reset(List<SequenceEntry> certified) {
-        rows = new SequenceTable(certified, 3);
+        rows = new SequenceTable(certified, 4);
         rows.forEachRow(row -> rows.set(row, OWNER, rows.get(row, OWNER_AT_TIP)));
         rows.forEachRow(row -> set(row, SESSION, NEXT, rows.get(row, SESSION_AT_TIP), rows.get(row, NEXT_AT_TIP)));
         onRowsRemoved();
@@ -96,17 +111,19 @@ public final class Sequences {
                 catalog.publisherRules().endedAt(key), topic == null ? PublisherRules.NEVER : topic.deletedAtHeight());
     }
 
-    public SequenceState certified(PublisherId publisher) {
-        return stateOf(publisher, OWNER, SESSION, NEXT);
+    public SequenceState certified(RowKey publisher) {
+        int row = rows.findShared(publisher);
+        return row != NONE && rows.get(row, MOVED_BY) > lastCertified
+                ? stateOf(publisher, row, OWNER, SESSION, NEXT)
+                : stateOf(publisher, row, OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
     }
 
-    public SequenceState atTip(PublisherId publisher) {
-        return stateOf(publisher, OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
+    public SequenceState atTip(RowKey publisher) {
+        return stateOf(publisher, rows.findShared(publisher), OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
     }
 
-    private SequenceState stateOf(PublisherId publisher, int owner, int session, int next) {
-        int row = rows.findShared(publisher.rowKey());
-        return row == NONE || rows.get(row, owner) != publisher.rowKey().idLow()
+    private SequenceState stateOf(RowKey publisher, int row, int owner, int session, int next) {
+        return row == NONE || rows.get(row, owner) != publisher.idLow()
                 ? SequenceState.NEW
                 : new SequenceState(rows.get(row, session), rows.get(row, next));
     }
@@ -125,18 +142,17 @@ public final class Sequences {
     }
 
     /** By the certified log, and by the lower of the budgets at that governance height and at the latest. */
-    public boolean isFullFor(SliceHeader slice, long governanceHeight) {
+    public boolean isFullFor(Slice slice, long governanceHeight) {
         return !new Trial(NEXT, 0, governanceHeight).takeRoomFor(slice);
     }
 
     /** A renewal that takes over its predecessor's row needs no room. */
-    private boolean beginsRow(SliceHeader slice, int next) {
+    private boolean beginsRow(Slice slice, int next) {
         if (slice.firstSequence() != 0) {
             return false;
         }
-        int row = slice.publisher().isRenewable()
-                ? rows.findShared(slice.publisher().rowKey())
-                : NONE;
+        RowKey key = slice.rowKey();
+        int row = key.isRenewable() ? rows.findShared(key) : NONE;
         return row == NONE || rows.get(row, next) == 0;
     }
 
@@ -150,9 +166,12 @@ public final class Sequences {
     }
 
     /** True if the slice would begin a row that may have been here before, and went to a renewal or for a decision that is lost (P4). */
-    public boolean isBarred(SliceHeader slice) {
-        RowKey key = slice.publisher().rowKey();
-        return slice.firstSequence() == 0 && (removalAtTip.bars(key, catalog) || isRenewed(key));
+    public boolean isBarred(Slice slice) {
+        if (slice.firstSequence() != 0) {
+            return false;
+        }
+        RowKey key = slice.rowKey();
+        return removalAtTip.bars(key, catalog) || isRenewed(key);
     }
 
     /** Whether a slice can be logged, as far as its ID and its numbers go. Of several obstacles the first here is named. */
@@ -188,12 +207,12 @@ public final class Sequences {
          *
          * @param before where its publisher stands, with the batch's earlier slices
          */
-        public Verdict judge(SequenceState before, SliceHeader slice) {
+        public Verdict judge(SequenceState before, Slice slice) {
             if (before.hasPassed(slice)) {
                 return Verdict.PASSED;
             }
             // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
-            if (!slice.publisher().isValidAt(timeMillis, catalog.levelFor(slice.partition(), governanceHeight))) {
+            if (!slice.isValidAt(timeMillis, catalog.levelFor(slice.partition(), governanceHeight))) {
                 return Verdict.ID_NOT_VALID;
             } else if (isBarred(slice)) {
                 return Verdict.BARRED;
@@ -203,8 +222,11 @@ public final class Sequences {
             return before.isFollowedBy(slice) ? Verdict.NEXT : Verdict.OUT_OF_TURN;
         }
 
-        private boolean takeRowFor(SliceHeader slice) {
-            RowKey key = slice.publisher().rowKey();
+        private boolean takeRowFor(Slice slice) {
+            if (begun == null && slice.firstSequence() != 0) {
+                return true;
+            }
+            RowKey key = slice.rowKey();
             Long ownersExpiry = begun == null || !key.isRenewable() ? null : begun.get(key);
             boolean hasRow = ownersExpiry == null ? takeRoomFor(slice) : ownersExpiry <= key.expiresAtMillis();
             if (hasRow && slice.firstSequence() == 0 && key.isRenewable()) {
@@ -214,7 +236,7 @@ public final class Sequences {
             return hasRow;
         }
 
-        private boolean takeRoomFor(SliceHeader slice) {
+        private boolean takeRoomFor(Slice slice) {
             if (!beginsRow(slice, nextColumn)) {
                 return true;
             }
@@ -237,20 +259,20 @@ public final class Sequences {
     }
 
     /** Judges a slice that would follow the certified log alone, with the budgets of {@link #isFullFor}. */
-    public Verdict judgeWaiting(SliceHeader slice, long timeMillis, long governanceHeight) {
-        return new Trial(NEXT, timeMillis, governanceHeight).judge(certified(slice.publisher()), slice);
+    public Verdict judgeWaiting(Slice slice, long timeMillis, long governanceHeight) {
+        return new Trial(NEXT, timeMillis, governanceHeight).judge(certified(slice.rowKey()), slice);
     }
 
     /** True if each slice is its publisher's next and is admitted, were the batch added at the tip. */
     public boolean areNext(Batch batch) {
-        List<Slice> slices = batch.slices();
-        Trial trial = trial(batch.header().timeMillis(), batch.header().governanceHeight());
-        Map<PublisherId, SequenceState> earlier = slices.size() > 1 ? HashMap.newHashMap(slices.size()) : null;
-        for (int i = 0; i < slices.size(); i++) {
-            SliceHeader header = slices.get(i).header();
+        Trial trial = trial(batch.timeMillis(), batch.governanceHeight());
+        Map<PublisherId, SequenceState> earlier =
+                batch.sliceCount() > 1 ? HashMap.newHashMap(batch.sliceCount()) : null;
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            Slice slice = batch.slice(i);
             SequenceState before =
-                    earlier == null ? null : earlier.put(header.publisher().rowOwner(), SequenceState.after(header));
-            if (trial.judge(before != null ? before : atTip(header.publisher()), header) != Verdict.NEXT) {
+                    earlier == null ? null : earlier.put(slice.publisher().rowOwner(), SequenceState.after(slice));
+            if (trial.judge(before != null ? before : atTip(slice.rowKey()), slice) != Verdict.NEXT) {
                 return false;
             }
         }
@@ -259,38 +281,19 @@ public final class Sequences {
 
     /** Moves the tip past this batch. */
     public void back(Batch batch) {
-        move(batch, OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
-        Checkpoint checkpoint = batch.checkpoint();
-        if (checkpoint != null) {
-            removalAtTip = checkpoint.removal();
-        }
-    }
-
-    /** The batch is the oldest that is backed. */
-    public void certify(Batch batch) {
-        if (move(batch, OWNER, SESSION, NEXT)) {
-            onRowsRemoved();
-        }
-        Checkpoint checkpoint = batch.checkpoint();
-        if (checkpoint != null) {
-            removal = checkpoint.removal();
-        }
-    }
-
-    /** Returns true if the batch removes rows. */
-    private boolean move(Batch batch, int owner, int session, int next) {
+        lastBacked++;
         boolean renewsFirstToExpire = false;
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
-            SliceHeader header = slices.get(i).header();
-            RowKey key = header.publisher().rowKey();
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            Slice slice = batch.slice(i);
+            RowKey key = slice.rowKey();
             int row = rows.findOrAdd(key);
             long formerOwner = rows.get(row, OWNER_AT_TIP);
-            renewsFirstToExpire |= formerOwner < key.idLow() && formerOwner == firstExpiryMillis;
-            rows.set(row, owner, key.idLow());
-            set(row, session, next, header.session(), header.nextSequence());
-            if (header.firstSequence() == 0) {
-                note(rows.key(row));
+            moveTip(row, slice.session(), slice.nextSequence());
+            if (slice.firstSequence() == 0 || formerOwner != key.idLow() || rows.get(row, NEXT) == 0) {
+                renewsFirstToExpire |= formerOwner < key.idLow() && formerOwner == firstExpiryMillis;
+                rows.set(row, OWNER_AT_TIP, key.idLow());
+                note(key);
+                lastToVisit = lastBacked;
             }
         }
         if (renewsFirstToExpire) {
@@ -299,18 +302,60 @@ public final class Sequences {
                     Math.min(firstExpiryMillis, rows.key(row).expiresAtMillis()));
         }
         Checkpoint checkpoint = batch.checkpoint();
-        if (checkpoint == null || checkpoint.removal().rows().isEmpty()) {
+        if (checkpoint != null) {
+            removalAtTip = checkpoint.removal();
+            lastToVisit = lastBacked;
+            if (!removalAtTip.rows().isEmpty()) {
+                rows.forEachAt(removalAtTip.rows(), NEXT_AT_TIP, row -> moveTip(row, 0, 0));
+            }
+        }
+    }
+
+    /** Sees to it that the certified columns are right for as long as the tip is ahead of them. */
+    private void moveTip(int row, long session, long next) {
+        long movedBy = rows.get(row, MOVED_BY);
+        if (movedBy <= lastCertified) {
+            set(row, SESSION, NEXT, rows.get(row, SESSION_AT_TIP), rows.get(row, NEXT_AT_TIP));
+        } else if (movedBy < lastBacked) {
+            lastToVisit = Math.max(lastToVisit, movedBy);
+        }
+        rows.set(row, MOVED_BY, lastBacked);
+        set(row, SESSION_AT_TIP, NEXT_AT_TIP, session, next);
+    }
+
+    /** The batch is the oldest that is backed. Returns false if it has only moved publishers on that had their rows. */
+    public boolean certify(Batch batch) {
+        if (++lastCertified > lastToVisit) {
             return false;
         }
-        rows.forEachAt(checkpoint.removal().rows(), next, row -> set(row, session, next, 0, 0));
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            Slice slice = batch.slice(i);
+            RowKey key = slice.rowKey();
+            int row = rows.findOrAdd(key);
+            rows.set(row, OWNER, key.idLow());
+            set(row, SESSION, NEXT, slice.session(), slice.nextSequence());
+        }
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint != null) {
+            removal = checkpoint.removal();
+            if (!removal.rows().isEmpty()) {
+                rows.forEachAt(removal.rows(), NEXT, row -> set(row, SESSION, NEXT, 0, 0));
+                onRowsRemoved();
+            }
+        }
         return true;
     }
 
     /** Moves the tip back to the certified log. */
     public void giveUpBacked() {
         removalAtTip = removal;
-        rows.forEachRow(row -> rows.set(row, OWNER_AT_TIP, rows.get(row, OWNER)));
-        rows.forEachRow(row -> set(row, SESSION_AT_TIP, NEXT_AT_TIP, rows.get(row, SESSION), rows.get(row, NEXT)));
+        rows.forEachRow(row -> {
+            if (rows.get(row, MOVED_BY) > lastCertified) {
+                rows.set(row, OWNER_AT_TIP, rows.get(row, OWNER));
+                set(row, SESSION_AT_TIP, NEXT_AT_TIP, rows.get(row, SESSION), rows.get(row, NEXT));
+            }
+        });
+        lastCertified = lastBacked;
         onRowsRemoved();
     }
 

@@ -47,8 +47,8 @@ class InvariantsTest {
         core.onFlushed(List.of());
         core.propose(List.of(entry(0)));
         core.onProposal(0, new Proposal(List.of(entry(1))), new BitSet());
-        first = partition.slots.getFirst();
-        second = partition.slots.getLast();
+        first = partition.slots().getFirst();
+        second = partition.slots().getLast();
         bare.sent.clear();
     }
 
@@ -89,7 +89,7 @@ class InvariantsTest {
                 bug(
                         "a view has one base",
                         t -> t.partition.startFrom(t.partition.lock().leaf())),
-                bug("a view backs one chain", t -> t.partition.back(t.first.batch, 0)),
+                bug("a view backs one chain", t -> t.partition.back(t.first)),
                 bug("prepares one batch for each view and height", t -> t.partition.prepare(t.first, 0)),
                 bug("prepares only the end of its chain", t -> t.partition.prepare(t.second, 0)),
                 bug("prepares only in its present view", t -> t.inView(7).prepare(t.second, 0)),
@@ -149,11 +149,11 @@ class InvariantsTest {
     }
 
     private void commit(Slot slot) {
-        partition.commit(slot, () -> slot.votesSeen(Phase.PREPARE));
+        partition.commit(slot, _ -> slot.votesSeen(Phase.PREPARE));
     }
 
     private void certify(Slot batch, Slot certificate) {
-        partition.certify(List.of(batch.batch), Lock.of(certificate.votesSeen(Phase.ATTEST)));
+        partition.certify(List.of(batch.batch), certificate.leaf, _ -> certificate.votesSeen(Phase.ATTEST), 0);
     }
 
     /** Counts the votes behind the core's back, so that it does not act on them. */

@@ -39,6 +39,7 @@ public final class SequenceTable implements Encodable {
     private static final int PLACE_BITS = 24;
 
     private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
+    private static final int NEIGHBOURS = 2;
     private static final long[] NO_ROWS = {};
 
     private final int width;
@@ -116,33 +117,44 @@ public final class SequenceTable implements Encodable {
         return member < byMember.length ? byMember[member] : NO_ROWS;
     }
 
+    /** Names are hashes, so a row usually lies about as far into its member's rows as its name lies among all names. */
+    private static int likelyPlace(long name, int count) {
+        return (int) ((name << Byte.SIZE >>> Integer.SIZE) * count >>> Integer.SIZE);
+    }
+
     /** The key's place among its member's rows, or the complement of the place where it would go. */
     private int placeOf(RowKey key) {
         long[] cells = rowsOf(key.member());
         int low = 0;
-        for (int high = cells.length / width - 1; low <= high; ) {
-            int middle = (low + high) >>> 1;
-            int at = middle * width;
+        int high = cells.length / width - 1;
+        for (int place = likelyPlace(key.name(), high + 1), tried = 1; low <= high; tried++) {
+            int at = place * width;
             int order = compare(key, cells[at], cells[at + 1], cells[at + 2], cells[at + 3], cells[at + 4]);
             if (order == 0) {
-                return middle;
+                return place;
             } else if (order > 0) {
-                low = middle + 1;
+                low = place + 1;
             } else {
-                high = middle - 1;
+                high = place - 1;
             }
+            // An app can choose names that defeat the guess, so after the neighbours the search halves.
+            place = tried > NEIGHBOURS ? (low + high) >>> 1 : order > 0 ? low : high;
         }
         return ~low;
     }
 
-    /** Only brings the rows at which a search of this member's begins into the processor's cache. The result means nothing. */
-    public long prefetch(int member) {
-        long[] cells = rowsOf(member);
-        long sum = 0;
-        for (int eighth = 1; eighth <= 8 && cells.length > 0; eighth++) {
-            sum += cells[(cells.length - 1) * eighth / 8];
-        }
-        return sum;
+    /** Only brings the rows at which a search for this name begins into the processor's cache. The result means nothing. */
+    public long prefetch(long name) {
+        long[] cells = rowsOf(RowKey.memberIn(name));
+        int last = cells.length - 1;
+        int at = likelyPlace(name, cells.length / width) * width;
+        return last < 0
+                ? 0
+                : cells[Math.max(0, at - width)]
+                        + cells[Math.max(0, at - 3)]
+                        + cells[at + ID_LOW]
+                        + cells[Math.min(last, at + width + 1)]
+                        + cells[Math.min(last, at + 2 * width - 2)];
     }
 
     /** {@link #NONE} also if another ID has the row that this one shares. */
