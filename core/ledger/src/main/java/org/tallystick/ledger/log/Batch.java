@@ -202,6 +202,7 @@ public final class Batch implements Encodable, BatchOutline {
         return group;
     }
 
+    @Override
     public int level() {
         return level;
     }

@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
@@ -337,7 +337,9 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         long sequence = first.sequence == null ? nextSequence : first.sequence;
         var bodies = new ArrayList<byte[]>(messages.size());
-        messages.forEach(message -> bodies.add(message.bytes));
+        for (M message : messages) {
+            bodies.add(message.seal(new RecordOrigin(partition, publisher, sequence + bodies.size())));
+        }
         Records records = Records.of(bodies);
         // It may be denied, and must then stay out even if a recovery loses the message that has its number.
         long previousSession = isTaken ? SliceHeader.NO_SESSION : sessionBefore(sequence);
@@ -454,6 +456,29 @@ public final class Sequencer<M extends OutgoingRecord> {
         return isOwn(trimmed) && isNews && !isAcknowledgement;
     }
 
+    /** A message with a fixed number, if the logged slice has other bytes under that number. The proof need not have been verified. */
+    public @Nullable M conflictingWith(ToClient.Logged holder) {
+        SliceHeader logged = holder.proof().header();
+        for (InFlightSlice<M> slice : leadingSlices().toList()) {
+            if (slice.isPinned() && isOwn(logged) && slice.startsWithin(logged)) {
+                for (int i = 0; i < slice.countBelow(logged.nextSequence()); i++) {
+                    if (loggedCopyOf(slice, i, holder) == null) {
+                        return slice.messages.get(i);
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private byte @Nullable [] loggedCopyOf(InFlightSlice<M> slice, int place, ToClient.Logged holder) {
+        SliceHeader logged = holder.proof().header();
+        int index = (int) (slice.header.firstSequence() + place - logged.firstSequence());
+        return slice.messages
+                .get(place)
+                .match(RecordOrigin.of(logged, index), holder.recordHashes().get(index));
+    }
+
     private boolean isOwn(SliceHeader header) {
         return header.partition() == partition && header.publisher().sharesRowWith(publisher);
     }
@@ -499,7 +524,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         for (int i = 0; i < slice.messages.size(); i++) {
             M message = slice.messages.get(i);
             MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
-            results.acknowledge(message, new LoggedRecord(message.bytes, path, proof));
+            results.acknowledge(message, new LoggedRecord(message.sealed(), path, proof));
         }
         listener.onSettled(slice, true);
     }
@@ -508,16 +533,17 @@ public final class Sequencer<M extends OutgoingRecord> {
     private boolean settlePinned(InFlightSlice<M> slice, ToClient.Logged holder) {
         SliceProof proof = holder.proof();
         var tree = new MerkleTree(holder.recordHashes());
-        List<Digest> own = slice.records.hashes();
         int passed = slice.countBelow(proof.header().nextSequence());
         for (int i = 0; i < passed; i++) {
             M message = slice.messages.get(i);
             long sequence = slice.header.firstSequence() + i;
             int index = (int) (sequence - proof.header().firstSequence());
-            if (holder.recordHashes().get(index).equals(own.get(i))) {
-                results.acknowledge(message, new LoggedRecord(message.bytes, tree.path(index), proof));
+            byte[] same = loggedCopyOf(slice, i, holder);
+            if (same != null) {
+                results.acknowledge(message, new LoggedRecord(same, tree.path(index), proof));
             } else {
-                ClientException conflict = PublishErrors.conflict(sequence, proof.firstOffset() + index, holder);
+                ClientException conflict =
+                        PublishErrors.conflict(sequence, proof.firstOffset() + index, holder, message.sealer());
                 message.onConflict(conflict);
                 results.fail(message, conflict);
             }
