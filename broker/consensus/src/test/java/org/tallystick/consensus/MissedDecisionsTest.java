@@ -35,6 +35,12 @@ class MissedDecisionsTest {
         exchange.govern(new CreateTopic("topic", 2, BRIEF, false, 2));
         node(0).submit(message(0));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
+        // An outage counts towards a retention only if the records have seen as long a one before.
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
+        exchange.runFor(50 * SECOND);
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = true);
+        exchange.runUntil(() -> node(0).height(PARTITION) == 3);
+        exchange.runFor(2 * SECOND);
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
     }
 

@@ -42,6 +42,12 @@ class UncertifiedDecisionTest {
         exchange.govern(new CreateTopic("lasting", 1));
         node(0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
+        // An outage counts towards a retention only if the records have seen as long a one before.
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
+        exchange.runFor(50 * SECOND);
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = true);
+        exchange.runUntil(() -> node(0).height(PARTITION) == 3);
+        exchange.runFor(2 * SECOND);
     }
 
     @Test
