@@ -38,7 +38,8 @@ class MissedDecisionsTest {
         // An outage counts towards a retention only if the records have seen as long a one before.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
         exchange.runFor(50 * SECOND);
-        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = true);
+        IntStream.range(0, MEMBERS)
+                .forEach(member -> exchange.start(GROUP, member, node(member).journal()));
         exchange.runUntil(() -> node(0).height(PARTITION) == 3);
         exchange.runFor(2 * SECOND);
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);

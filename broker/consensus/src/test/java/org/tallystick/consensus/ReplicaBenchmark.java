@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import java.util.function.IntFunction;
+import org.tallystick.ledger.proof.QuorumProof;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
@@ -199,6 +201,11 @@ final class ReplicaBenchmark {
         @Override
         public void certified(List<Batch> path, Supplier<CertifiedRange> range) {
             batches += path.size();
+        }
+
+        @Override
+        public void certified(Batch batch, IntFunction<QuorumProof> certificates, int leaf) {
+            batches++;
         }
 
         @Override
