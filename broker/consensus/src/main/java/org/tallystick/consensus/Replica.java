@@ -1,14 +1,12 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.log.Slice;
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import org.tallystick.ledger.proof.Bundle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.catchup.AbandonedBatches;
@@ -95,6 +93,8 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
@@ -227,7 +227,16 @@ public final class Replica {
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
         requestTimers = new RequestTimers(
-                env, partitions.all(), backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
+                env,
+                partitions.all(),
+                backlogs,
+                peers,
+                timeout,
+                lateness,
+                lag,
+                checkpointSchedule,
+                requests,
+                pacemaker);
         proposer =
                 new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
@@ -323,7 +332,8 @@ public final class Replica {
                 inspected.slices().forEach(slice -> requests.add(slice, sender));
                 if (!relay.isLate()) {
                     Consumer<Partition> onRelayed = pacemaker::onRelayed;
-                    relay.submissions().forEach(each -> partitions.ifHosted(each.slice().partition(), onRelayed));
+                    relay.submissions()
+                            .forEach(each -> partitions.ifHosted(each.slice().partition(), onRelayed));
                 }
             }
             case BadSignature _ -> {}
@@ -783,8 +793,7 @@ public final class Replica {
                 return false;
             }
             return disk.space().mayPrepare(batch)
-                    && (checkpoint != null
-                            || mayPrepareRecords(partition, batch.governanceHeight()))
+                    && (checkpoint != null || mayPrepareRecords(partition, batch.governanceHeight()))
                     && diskShares.mayPrepare(batch)
                     && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }

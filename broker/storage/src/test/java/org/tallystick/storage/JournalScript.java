@@ -175,9 +175,7 @@ final class JournalScript {
                     new SequenceState(at.session() + random.nextInt(2), at.nextSequence()),
                     values,
                     random));
-            sequences.put(
-                    SampleRecords.publisher(publisher).rowKey(),
-                    SequenceState.after(slices.getLast()));
+            sequences.put(SampleRecords.publisher(publisher).rowKey(), SequenceState.after(slices.getLast()));
         }
         for (int row = 1; log.height() == 0 && row <= idleRows; row++) {
             slices.add(SampleRecords.slice(

@@ -89,8 +89,7 @@ final class ModelLog {
         }
         for (Batch batch : upTo(height)) {
             batch.slices()
-                    .forEach(slice ->
-                            states.put(slice.header().publisher().rowKey(), SequenceState.after(slice)));
+                    .forEach(slice -> states.put(slice.header().publisher().rowKey(), SequenceState.after(slice)));
             Checkpoint checkpoint = batch.checkpoint();
             if (checkpoint != null) {
                 List<RowKey> keys = List.copyOf(states.keySet());

@@ -4,7 +4,6 @@ import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 
 /** What a voter requires of a new batch before it prepares it. The inspector has already checked all that needs no state. */
@@ -53,9 +52,7 @@ final class BatchRules {
                 && !checkpoints.isResuming(partition)
                 && !(partition.checksSignatures && slot.hasTags)
                 && batch.timeMillis() >= clock - toleranceMillis
-                && batch.timeMillis()
-                        <= Math.max(
-                                clock + toleranceMillis, partition.chain.tipMillis())
+                && batch.timeMillis() <= Math.max(clock + toleranceMillis, partition.chain.tipMillis())
                 && partitions.rights().allowsAll(partition.restrictedTopic(), batch)
                 && vetoes.isWithinRates(slot.proposer(), batch)
                 && partition.isSignedForLastRecovery(batch)
@@ -64,9 +61,7 @@ final class BatchRules {
 
     /** No member can fill the governance log (P9). */
     private boolean fitsShares(Partition partition, Batch batch) {
-        return batch.slices().stream()
-                .allMatch(
-                        partitions.governanceSharesFor(partition, batch.timeMillis()));
+        return batch.slices().stream().allMatch(partitions.governanceSharesFor(partition, batch.timeMillis()));
     }
 
     /** So of all the governance log's batches of one epoch, only the last can prove a change of the roster. */

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.ledger.log.Slice;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Roster;

@@ -1,17 +1,16 @@
 package org.tallystick.consensus.core;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.consensus.rules.Chain;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;

@@ -806,6 +806,10 @@ public final class Partition {
         return id + lockHeight + committedHeight + (isChanged ? 1 : 0) + (slots == null ? 1 : 0);
     }
 
+    long prefetchSlots() {
+        return slots == null ? 0 : slots.getLast().leaf.height();
+    }
+
     void onLookedAt() {
         isChanged = false;
     }

@@ -68,11 +68,18 @@ final class Prefetch {
             read += partition == null ? 0 : partition.chain.prefetch();
         }
         for (Partition partition : found) {
-            read += partition == null ? 0 : partition.chain.sequences().tableAtTip().size();
+            read += partition == null
+                    ? 0
+                    : partition.chain.sequences().tableAtTip().size();
+        }
+        for (Partition partition : found) {
+            read += partition == null ? 0 : partition.chain.prefetchBacked() + partition.prefetchSlots();
         }
         for (int i = 0; i < found.length; i++) {
             Partition partition = found[i];
-            read += partition == null ? 0 : partition.chain.sequences().tableAtTip().prefetch(names[i]);
+            read += partition == null
+                    ? 0
+                    : partition.chain.sequences().tableAtTip().prefetch(names[i]);
         }
         return read;
     }
@@ -106,6 +113,9 @@ final class Prefetch {
         for (int i = 0; i < count; i++) {
             Slice slice = batches[i].isCheckpoint() ? null : batches[i].slice(0);
             read += found[i].chain.prefetch() + (slice == null ? 0 : slice.sizeBytes() + slice.member());
+        }
+        for (int i = 0; i < count; i++) {
+            read += found[i].chain.prefetchBacked() + found[i].prefetchSlots();
         }
         for (int i = 0; i < count; i++) {
             read += listener.prefetch(found[i]) + found[i].chain.sequences().firstExpiryMillis();

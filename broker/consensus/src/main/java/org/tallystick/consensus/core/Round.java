@@ -56,7 +56,12 @@ final class Round {
         slots = new Slot[openSlots];
         for (int i = 0; i < slots.length; i++) {
             Partition partition = partitions.get(bundle.partitionAt(i));
-            slots[i] = new Slot(this, i, proposal.entries().get(i), admitted.get(i), partition == null || partition.checksSignatures);
+            slots[i] = new Slot(
+                    this,
+                    i,
+                    proposal.entries().get(i),
+                    admitted.get(i),
+                    partition == null || partition.checksSignatures);
         }
     }
 

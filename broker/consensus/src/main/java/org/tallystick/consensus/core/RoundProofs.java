@@ -2,7 +2,6 @@ package org.tallystick.consensus.core;
 
 import java.util.BitSet;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;

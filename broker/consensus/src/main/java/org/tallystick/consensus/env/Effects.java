@@ -1,8 +1,7 @@
 package org.tallystick.consensus.env;
 
-import java.util.function.IntFunction;
-import org.tallystick.ledger.proof.QuorumProof;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
@@ -15,6 +14,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;

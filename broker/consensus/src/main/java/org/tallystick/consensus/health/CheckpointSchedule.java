@@ -56,8 +56,7 @@ public final class CheckpointSchedule {
     public boolean mayPropose(Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
         return mayBeDue(partition, governanceHeight)
-                && checkpoints.timeFor(partition, env.wallMillis())
-                        >= chain.tipMillis()
+                && checkpoints.timeFor(partition, env.wallMillis()) >= chain.tipMillis()
                 && !chain.backsCheckpoint()
                 && (checkpoints.isResuming(partition)
                         || env.since(timeout.timesOf(partition).leaderSince)

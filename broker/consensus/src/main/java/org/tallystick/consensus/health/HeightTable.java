@@ -1,7 +1,6 @@
 package org.tallystick.consensus.health;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.tallystick.consensus.env.LongsByPartition;
@@ -32,7 +31,8 @@ public final class HeightTable {
     }
 
     List<Height> takeUnannounced() {
-        long[] runs = unannounced.keySet().stream().mapToLong(run -> run).sorted().toArray();
+        long[] runs =
+                unannounced.keySet().stream().mapToLong(run -> run).sorted().toArray();
         var heights = new ArrayList<Height>();
         for (long run : runs) {
             for (long bits = unannounced.get(run); bits != 0; bits &= bits - 1) {

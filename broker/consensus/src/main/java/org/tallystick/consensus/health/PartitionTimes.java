@@ -30,7 +30,6 @@ public final class PartitionTimes {
     /** When this replica last asked for a view with blame. */
     long blamedAt = Clock.NEVER;
 
-
     /** Since when a checkpoint has been due, or NEVER. */
     long checkpointDueSince = Clock.NEVER;
 
@@ -48,15 +47,12 @@ public final class PartitionTimes {
     /** When this replica last told its peers of the checkpoint that a publisher wants, or first heard of it from one. */
     long wantToldAt = Clock.NEVER;
 
-
     /** This replica's own latest ask for a later view. The core counts it only once it is durable. */
     ViewVotes.@Nullable Ask ownAsk;
     /** How often it has said that ask again, to no avail. */
     int repeats;
 
     long remindedAt = Clock.NEVER;
-
-
 
     /** Those of the leaders left that had their time. */
     private int failedLeaders;

@@ -1,9 +1,9 @@
 package org.tallystick.consensus.intake;
 
-import java.util.Map;
 import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.log.PublisherId;

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.intake;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.rules.Holdings;
@@ -10,7 +9,6 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * Holds each member's apps to {@link Limit#RETAINED_BYTES}: what they have published in this group that is not yet trimmed (P9).

@@ -1,10 +1,9 @@
 package org.tallystick.consensus.intake;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Core;
@@ -254,14 +253,8 @@ public final class Proposer {
         for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
             SequenceState state = sequences.atTip(queue.first().content().rowKey());
             PublisherQueue.Request next;
-            while ((next = queue.at(state.nextSequence())) != null
-                    && state.isFollowedBy(next.content())) {
-                if (!partitions
-                                .rights()
-                                .allows(
-                                        partition.restrictedTopic(),
-                                        next.content(),
-                                        governanceHeight)
+            while ((next = queue.at(state.nextSequence())) != null && state.isFollowedBy(next.content())) {
+                if (!partitions.rights().allows(partition.restrictedTopic(), next.content(), governanceHeight)
                         || !fitsShares.test(next)
                         || trial.judge(state, next.content()) != Sequences.Verdict.NEXT) {
                     isAnyHeldBack = true;

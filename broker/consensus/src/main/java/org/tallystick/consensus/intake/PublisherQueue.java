@@ -1,16 +1,14 @@
 package org.tallystick.consensus.intake;
 
-import org.tallystick.ledger.log.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.inspect.AuthenticSlice;
-import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 
 /** One publisher's slices that wait to be certified in one partition. Only the first is timed. */
@@ -73,8 +71,12 @@ final class PublisherQueue {
     private @Nullable TreeMap<Long, Request> later;
 
     // Its neighbours among its leader's {@link WaitingSlices}, which it is one of while isCounted.
-    @Nullable PublisherQueue older;
-    @Nullable PublisherQueue newer;
+    @Nullable
+    PublisherQueue older;
+
+    @Nullable
+    PublisherQueue newer;
+
     boolean isCounted;
 
     /** Since when the first has been first. */
@@ -142,7 +144,9 @@ final class PublisherQueue {
 
     void remove(Request request) {
         if (request == first) {
-            first = later == null || later.isEmpty() ? null : later.pollFirstEntry().getValue();
+            first = later == null || later.isEmpty()
+                    ? null
+                    : later.pollFirstEntry().getValue();
         } else if (later != null) {
             later.remove(request.firstSequence);
         }

@@ -15,7 +15,6 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.rate.TokenBucket;
 import org.tallystick.ledger.roster.AppId;
 
@@ -243,7 +242,9 @@ public final class RateQuotas {
     private boolean isTrueOfEither(Slice slice, Predicate<Account> test) {
         Payer payer = payers[slice.member()];
         return slice.partition() != Catalog.GOVERNANCE_PARTITION
-                && (test.test(payer.account) || (payer.hasAppRates && test.test(payer.of(slice.publisher().app()))));
+                && (test.test(payer.account)
+                        || (payer.hasAppRates
+                                && test.test(payer.of(slice.publisher().app()))));
     }
 
     private void chargeApp(Slice slice, ObjIntConsumer<Account> charge) {

@@ -1,7 +1,7 @@
 package org.tallystick.consensus.intake;
 
-import org.tallystick.ledger.governance.Catalog;
 import org.agrona.collections.Object2LongHashMap;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;

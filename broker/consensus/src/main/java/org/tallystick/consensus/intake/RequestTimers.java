@@ -1,9 +1,7 @@
 package org.tallystick.consensus.intake;
 
-import java.util.BitSet;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.Slice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -22,7 +20,8 @@ import org.tallystick.consensus.health.PartitionTimes;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
-import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
 
 /**
  * Runs each partition's one timer, for its oldest work of any kind: a slice that could be logged, a batch without its certificate, or
@@ -98,7 +97,9 @@ public final class RequestTimers {
         boolean hasWork = times.hasBatchesToCome() || !backlog.queues().isEmpty();
         watched.set(partition.index, hasWork);
         if (hasWork
-                && ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal() || !partition.isStarted())) {
+                && ((peers.unfit() >> partition.leader() & 1) != 0
+                        || partition.needsRenewal()
+                        || !partition.isStarted())) {
             urgent.add(partition);
         }
     }
@@ -133,9 +134,7 @@ public final class RequestTimers {
 
     /** The age of the oldest slice that this replica should have proposed by now, or 0. */
     public long heldUpMicros() {
-        for (Iterator<PublisherQueue> queues = requests.waitingFor(env.self());
-                queues.hasNext();
-                queues.remove()) {
+        for (Iterator<PublisherQueue> queues = requests.waitingFor(env.self()); queues.hasNext(); queues.remove()) {
             PublisherQueue queue = queues.next();
             if (!queue.isEmpty() && !isProposed(queue) && requests.isLoggable(queue)) {
                 return env.since(queue.countsSince);

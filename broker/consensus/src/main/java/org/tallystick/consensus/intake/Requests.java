@@ -1,12 +1,11 @@
 package org.tallystick.consensus.intake;
 
-import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.tallystick.consensus.core.Epochs;
 import org.tallystick.consensus.core.Partition;
@@ -27,7 +26,6 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.wire.Refusal;
 
 /** Keeps publishers' slices from their arrival until their certificate, and gets them to the leader. */
@@ -233,7 +231,8 @@ public final class Requests {
         if (queue.partition.isLeader() || !isNext(queue.partition, queue.first())) {
             return;
         }
-        queue.passedOnUpTo = Math.max(queue.passedOnUpTo, queue.first().content().firstSequence());
+        queue.passedOnUpTo =
+                Math.max(queue.passedOnUpTo, queue.first().content().firstSequence());
         for (PublisherQueue.Request next; (next = queue.at(queue.passedOnUpTo)) != null; ) {
             if (next != queue.first() && !memory.holdsLittleOf(next.origin())) {
                 return;
@@ -258,7 +257,8 @@ public final class Requests {
         if (isInLine != isInLine(partition, rival)) {
             return isInLine;
         }
-        int bySession = Long.compare(request.content().session(), rival.content().session());
+        int bySession =
+                Long.compare(request.content().session(), rival.content().session());
         if (bySession != 0) {
             return bySession > 0;
         }
@@ -403,11 +403,7 @@ public final class Requests {
     }
 
     private boolean isAllowed(Partition partition, PublisherQueue.Request request) {
-        return partitions
-                        .rights()
-                        .allowsNow(
-                                partition.restrictedTopic(),
-                                request.content())
+        return partitions.rights().allowsNow(partition.restrictedTopic(), request.content())
                 && !partition.chain.sequences().isBarred(request.content());
     }
 
@@ -432,7 +428,9 @@ public final class Requests {
 
     /** Only brings the start of what {@link #onCertified} needs into the processor's cache. The result means nothing. */
     public long prefetch(Partition partition) {
-        return mayHaveSlices.get(partition.index) ? backlogs.of(partition).queues().size() : 0;
+        return mayHaveSlices.get(partition.index)
+                ? backlogs.of(partition).queues().size()
+                : 0;
     }
 
     /**
@@ -602,12 +600,7 @@ public final class Requests {
                 && (height < partition.placedAt
                         || first.slice().isIssuedAfter(epochs.at(height))
                         || partition.chain.sequences().isFullFor(first.content(), height)
-                        || !partitions
-                                .rights()
-                                .allows(
-                                        partition.restrictedTopic(),
-                                        first.content(),
-                                        height));
+                        || !partitions.rights().allows(partition.restrictedTopic(), first.content(), height));
     }
 
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
@@ -625,12 +618,14 @@ public final class Requests {
 
     /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
     private boolean fitsSharesOfEveryLeader(Partition partition, PublisherQueue.Request request) {
-        return partition.id != Catalog.GOVERNANCE_PARTITION || sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
-                .test(request);
+        return partition.id != Catalog.GOVERNANCE_PARTITION
+                || sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
+                        .test(request);
     }
 
     private boolean fitsSharesNow(Partition partition, PublisherQueue.Request request) {
-        return partition.id != Catalog.GOVERNANCE_PARTITION || sharesFor(partition, env.wallMillis()).test(request);
+        return partition.id != Catalog.GOVERNANCE_PARTITION
+                || sharesFor(partition, env.wallMillis()).test(request);
     }
 
     /** Like {@link Partitions#governanceSharesFor}, for waiting slices, whose cost is known. */

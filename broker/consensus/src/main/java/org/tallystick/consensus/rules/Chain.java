@@ -6,14 +6,12 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
-import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.Snapshot;
@@ -115,6 +113,15 @@ public final class Chain {
     /** Only brings this object into the processor's cache. The result means nothing. */
     public long prefetch() {
         return certifiedHeight + hashB + checkpointIntervalBytes + (unbacked == null ? 0 : 1);
+    }
+
+    /** The same, for the batches at both ends of what it backs. */
+    public long prefetchBacked() {
+        if (backed == null) {
+            return 0;
+        }
+        Batch last = backed.getLast().batch();
+        return backed.getFirst().chargedTo() + last.height() + last.hashWord(3);
     }
 
     /** The same, for what a certificate changes. Call it with each depth in turn. */

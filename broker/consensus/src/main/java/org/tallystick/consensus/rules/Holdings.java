@@ -1,6 +1,5 @@
 package org.tallystick.consensus.rules;
 
-import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
@@ -10,7 +9,6 @@ import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RetainedBytes;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.Slice;
 
 /** How many bytes the replica holds for each member. It only counts them. The limits are among the heuristics. */
 public final class Holdings {

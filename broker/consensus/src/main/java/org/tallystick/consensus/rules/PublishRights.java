@@ -1,6 +1,5 @@
 package org.tallystick.consensus.rules;
 
-import org.tallystick.ledger.log.PublisherId;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.governance.Catalog;
@@ -8,6 +7,7 @@ import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
 

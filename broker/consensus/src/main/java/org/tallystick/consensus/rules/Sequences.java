@@ -23,7 +23,6 @@ import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * Where each publisher stands in one partition: in the certified log, and at the tip of the chain that the replica backs.
