@@ -38,6 +38,7 @@ public final class Shard {
     final GovernanceCache governance = new GovernanceCache();
     final OwedHeights owedHeights = new OwedHeights(this);
     final StandbySessions standbys = new StandbySessions(this);
+    final Watches watches = new Watches(this);
     final Acknowledgements acknowledgements;
     final WriteCoalescer writeCoalescer;
     final RecentHeights recentHeights;
@@ -112,21 +113,24 @@ public final class Shard {
     void onTurn(TurnOutput turn) {
         readClock();
         boolean mayAnswer = mayAnswer();
-        for (int i = 0, count = turn.announcements.size(); i < count; i++) {
+        for (int i = 0; i < turn.batchCount; i++) {
             int partition = turn.partitions[i];
-            heights.raise(partition, turn.lastHeights[i]);
-            owedHeights.onAnnounced(partition);
-            if (subscriptionIndex.hasSubscribers(partition)) {
-                subscriptionIndex.onCertified(turn.announcements.get(i));
+            if (turn.endsAnAnnouncement(i)) {
+                heights.raise(partition, turn.heights[i]);
+                owedHeights.onAnnounced(partition);
+                if (subscriptionIndex.hasSubscribers(partition)) {
+                    subscriptionIndex.onCertified(turn.announcementOf(i));
+                }
             }
-            if (mayAnswer && acknowledgements.mayAwait(turn.publisherHashes[i])) {
-                acknowledgements.onCertified(turn.announcements.get(i));
-            }
+        }
+        if (mayAnswer) {
+            acknowledgements.onCertified(turn);
         }
         for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);
         }
         heedDecisions();
+        watches.onNews();
         writeCoalescer.writeWhatIsDue();
         settle();
     }
@@ -231,6 +235,7 @@ public final class Shard {
     void forget(Session session) {
         sessions.remove(session);
         standbys.remove(session);
+        watches.remove(session);
         servingCounters.connections.decrement();
     }
 }
