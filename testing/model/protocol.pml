@@ -148,7 +148,7 @@ inline raiseLock(r, v, b) {
 
 /*
  * Ordering.prepare, BatchRules.isNext and Partition.mayPrepare: one batch for each view and height, which is the end of the
- * backed chain or follows it. Nothing waits for the batch before, so heights are pipelined. Ordering.advance drops settled heights.
+ * backed chain or follows it. Nothing waits for the batch before, so heights are pipelined. Ordering.awaiting drops settled heights.
  */
 #ifdef BUG_SHORT_NEW_LOCK
 #define isNext(r, b)   (extends(replica[r].tip, b) || parent(b) == replica[r].tip)
@@ -168,7 +168,7 @@ inline prepare(r, v, b) {
     replica[r].prepares[v] = replica[r].prepares[v] | only(b)
 }
 
-/* Ordering.advance: COMMIT follows its own PREPARE and a quorum's, while it is still in that view. */
+/* Ordering.commitEach: COMMIT follows its own PREPARE and a quorum's, while it is still in that view. */
 #ifdef BUG_COMMIT_IN_AN_OLD_VIEW
 #define isCommitView(r, v) maySpeak(r)
 #else
@@ -192,7 +192,7 @@ inline commitAndLosePower(r, v, b) {
 #endif
 
 /*
- * Ordering.advance and Partition.attest: ATTEST follows a quorum's COMMITs, or f + 1 ATTESTs, in whatever view the replica
+ * Ordering.attestEach and Partition.attest: ATTEST follows a quorum's COMMITs, or f + 1 ATTESTs, in whatever view the replica
  * is. The liar's ATTEST and one honest one are f + 1.
  */
 #ifdef BUG_ATTEST_WITHOUT_COMMITS
@@ -205,7 +205,7 @@ inline attest(r, v) {
     replica[r].attests[v] = replica[r].attests[v] | attestable(v)
 }
 
-/* Ordering.attestAndCertify and Certification.adopt: a certificate, assembled or fetched, for a batch above the certified head. */
+/* Ordering.certifyEach and Certification.adopt: a certificate, assembled or fetched, for a batch above the certified head. */
 #define mayCertify(r, v, b) (has(proofs.certified[v], b) && !isSettled(r, b) && hasPathTo(r, b))
 
 /* Partition.certify. Chain.certify gives up the backed batches that the certificate contradicts. */

@@ -76,8 +76,8 @@ class CertifiedRowsTest {
             boolean isOthers = trial.find(ids.get(index).rowKey()) == SequenceTable.NONE && random.nextInt(10) > 0;
             PublisherId id = ids.get(isOthers ? Math.min(index ^ 1, ids.size() - 1) : index);
             SequenceState state = stateIn(trial, id.rowKey());
-            var header = new SliceHeader(
-                    id, 0, state.session() + random.nextInt(2), state.nextSequence(), 1, RECORD.root());
+            var header =
+                    new SliceHeader(id, 0, state.session() + random.nextInt(2), state.nextSequence(), 1, RECORD.root());
             trial.add(header);
             slices.add(new Slice(header, group.unsigned(), RECORD));
         }

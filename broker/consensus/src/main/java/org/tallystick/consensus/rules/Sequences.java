@@ -331,6 +331,10 @@ public final class Sequences {
             Slice slice = batch.slice(i);
             RowKey key = slice.rowKey();
             int row = rows.findOrAdd(key);
+            if (rows.get(row, MOVED_BY) == 0) {
+                // A checkpoint further up has removed the row, and its memory had been given up already.
+                rows.set(row, MOVED_BY, lastBacked);
+            }
             rows.set(row, OWNER, key.idLow());
             set(row, SESSION, NEXT, slice.session(), slice.nextSequence());
         }
