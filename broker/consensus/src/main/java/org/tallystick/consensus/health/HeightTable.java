@@ -20,7 +20,7 @@ public final class HeightTable {
     void set(int partition, long height) {
         byPartition.put(partition, height);
         if (height > 0) {
-            long run = partition / Long.SIZE + 1;
+            long run = partition / Long.SIZE + 1L;
             unannounced.put(run, unannounced.get(run) | 1L << partition);
         }
     }

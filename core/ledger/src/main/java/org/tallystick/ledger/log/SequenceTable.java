@@ -119,7 +119,8 @@ public final class SequenceTable implements Encodable {
 
     /** Names are hashes, so a row usually lies about as far into its member's rows as its name lies among all names. */
     private static int likelyPlace(long name, int count) {
-        return (int) ((name << Byte.SIZE >>> Integer.SIZE) * count >>> Integer.SIZE);
+        long fraction = (name << Byte.SIZE) >>> Integer.SIZE;
+        return (int) ((fraction * count) >>> Integer.SIZE);
     }
 
     /** The key's place among its member's rows, or the complement of the place where it would go. */
