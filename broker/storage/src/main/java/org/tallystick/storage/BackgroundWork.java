@@ -10,6 +10,7 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.SpareFiles;
+import org.tallystick.storage.journal.JournalFrame;
 import org.tallystick.storage.journal.JournalWriter;
 import org.tallystick.storage.state.StoreState;
 
@@ -99,8 +100,8 @@ final class BackgroundWork {
     }
 
     /** On the appending thread. */
-    void onAppended(int frameBytes) {
-        journalBytes.addAndGet(frameBytes);
+    void onAppended(JournalFrame frame) {
+        journalBytes.addAndGet(frame.header().frameBytes());
         if (writer.needsSegment()) {
             segments.schedule();
         }

@@ -15,7 +15,6 @@ import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.device.StorageException;
 import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.JournalFrame;
 import org.tallystick.storage.journal.JournalRepair;
 import org.tallystick.storage.journal.JournalReplay;
 import org.tallystick.storage.journal.JournalScanner;
@@ -57,16 +56,10 @@ final class CrashRecovery {
         var stateFiles = new StateFiles(disk, spareFiles);
         StateImage saved = stateFiles.loadNewest(notes);
         var storeState = new StoreState(disk, roster, options.historyBlockBytes(), saved);
-        var journal = new JournalScanner(disk, stamp, storeState.appNumbers());
-        FrameHeader last = saved.lastFrame();
-        long unsavedBytes = 0;
-        var journalReplay = new JournalReplay(journal, last, helpers);
-        for (JournalFrame frame = journalReplay.next(); frame != null; frame = journalReplay.next()) {
-            last = frame.header();
-            storeState.add(frame);
-            storeState.applyQueued();
-            unsavedBytes += last.frameBytes();
-        }
+        var journal = new JournalScanner(disk, stamp);
+        long unsavedBytes = storeState.replay(
+                new JournalReplay(disk, journal, storeState.appNumbers(), saved.lastFrame(), helpers));
+        FrameHeader last = storeState.lastFrame();
         Optional<String> loss = lossAfter(last, journal, stateFiles);
         boolean wasLossMarked = repair.isLossMarked();
         if (loss.isPresent()) {
@@ -74,7 +67,7 @@ final class CrashRecovery {
         }
         // A device that fails every read for a moment has lost nothing, and the steps below would destroy what it has.
         // So damage counts only if it is still there once the marker has been written.
-        var again = new JournalScanner(disk, stamp, storeState.appNumbers());
+        var again = new JournalScanner(disk, stamp);
         if (stateFiles.isAnyDamageGone()
                 || (loss.isPresent()
                         && (again.goesOnAfter(last)
@@ -91,6 +84,7 @@ final class CrashRecovery {
         stateFiles.deleteDamaged();
         repair.cutAfter(last);
         var writer = new JournalWriter(disk, spareFiles, stamp, options.journalSizes(), storeState.appNumbers(), last);
+        storeState.goOnWith(writer);
         Archive archive = Archive.open(
                 disk,
                 storeState.appNumbers(),
@@ -103,7 +97,7 @@ final class CrashRecovery {
             archive.setAsideBeyond(
                     partition -> storeState.bounds(partition).head().height());
             // P7: a node that may have lost votes starts with amnesia, and casts none until the others let it rejoin.
-            storeState.add(writer.append(List.of(new JournalRecord.Amnesia(true))));
+            var _ = storeState.append(List.of(new JournalRecord.Amnesia(true)));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.
             storeState.archivePass(archive, stateFiles);
             repair.unmarkLoss();

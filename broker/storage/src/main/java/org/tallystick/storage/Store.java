@@ -39,7 +39,6 @@ import org.tallystick.storage.history.RangeReader;
 import org.tallystick.storage.history.ScrubProgress;
 import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.JournalFrame;
-import org.tallystick.storage.journal.JournalWriter;
 import org.tallystick.storage.state.StoreState;
 
 /**
@@ -54,7 +53,6 @@ public final class Store implements Journal, History, AutoCloseable {
     private final KeyValueStore index;
     private final StoreOptions options;
     private final Consumer<String> notes;
-    private final JournalWriter writer;
     private final StoreState storeState;
     private final RangeReader rangeReader;
     private final HeightSearch heightSearch;
@@ -79,7 +77,6 @@ public final class Store implements Journal, History, AutoCloseable {
         this.options = options;
         this.notes = notes;
         writeFailure = new WriteFailure(disk.describe(""));
-        writer = outcome.writer();
         storeState = outcome.memory();
         recovered = storeState.recovered();
         var blocks = new BlockLocator(storeState, outcome.archive());
@@ -126,7 +123,7 @@ public final class Store implements Journal, History, AutoCloseable {
     @Override
     public synchronized void appendAndSync(List<JournalRecord> records) {
         if (isClosed || !records.isEmpty()) {
-            append(JournalRecord.singly(records));
+            append(records);
         }
     }
 
@@ -134,9 +131,8 @@ public final class Store implements Journal, History, AutoCloseable {
         if (isClosed) {
             throw new StorageException("The store in " + disk.describe("") + " is closed");
         }
-        JournalFrame frame = writeFailure.guard(() -> writer.append(records));
-        storeState.add(frame);
-        backgroundWork.onAppended(frame.header().frameBytes());
+        JournalFrame frame = writeFailure.guard(() -> storeState.append(records));
+        backgroundWork.onAppended(frame);
         writeFailure.throwIfAny();
     }
 

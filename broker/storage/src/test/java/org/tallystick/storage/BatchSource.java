@@ -20,6 +20,7 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 
@@ -66,17 +67,18 @@ final class BatchSource {
     }
 
     Batch batch(int partition, int publisher, byte[] value) {
+        return batch(partition, List.of(publisher), value);
+    }
+
+    /** With a slice for each of the publishers. */
+    Batch batch(int partition, List<Integer> publishers, byte[] value) {
         Log log = logs.computeIfAbsent(partition, Log::new);
-        var at = new SequenceState(0, log.nextSequences.merge(publisher, 1L, Long::sum) - 1);
-        return add(
-                log,
-                Batch.after(
-                        log.head,
-                        0,
-                        0,
-                        clockMillis,
-                        0,
-                        List.of(SampleRecords.slice(partition, publisher, at, List.of(value), random))));
+        var slices = new ArrayList<Slice>();
+        for (int publisher : publishers) {
+            var at = new SequenceState(0, log.nextSequences.merge(publisher, 1L, Long::sum) - 1);
+            slices.add(SampleRecords.slice(partition, publisher, at, List.of(value), random));
+        }
+        return add(log, Batch.after(log.head, 0, 0, clockMillis, 0, slices));
     }
 
     Optional<Batch> checkpointIfDue(int partition) {

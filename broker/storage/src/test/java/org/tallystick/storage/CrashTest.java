@@ -49,9 +49,23 @@ class CrashTest {
         crashAgainAndAgain(seed, JournalScript.withManyRows(seed, 80));
     }
 
+    @Property(tries = 150, shrinking = ShrinkingMode.OFF)
+    void votesThatNameAnEarlierFramesBundleSurviveCrashesAndArchivePasses(@ForAll long seed) {
+        crashAgainAndAgain(seed, JournalScript.withBundles(seed, 80));
+    }
+
+    @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+    void readersSeeBundlesWhileAppendsOvertakeAnArchivePass(@ForAll long seed) {
+        readWhileAppendsOvertake(seed, JournalScript.withBundles(seed, 120));
+    }
+
     @Property(tries = 20, shrinking = ShrinkingMode.OFF)
     void readersSeeOpenBlocksWhileAppendsAndJumpsOvertakeACheckpoint(@ForAll long seed) {
-        var rest = new ArrayDeque<>(JournalScript.withManyRows(seed, 120));
+        readWhileAppendsOvertake(seed, JournalScript.withManyRows(seed, 120));
+    }
+
+    private static void readWhileAppendsOvertake(long seed, List<List<JournalRecord>> script) {
+        var rest = new ArrayDeque<>(script);
         var testStore = eitherKind(seed);
         var modelStore = new ModelStore();
         Store store = testStore.start();

@@ -27,7 +27,7 @@ import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.RecordWriter;
 import org.tallystick.storage.journal.Segments;
 
 class DamageTest {
@@ -175,8 +175,8 @@ class DamageTest {
         other.disk.read(Segments.name(0), 0, imitation);
         // The message is placed so that each of the other journal's frames lies at exactly its own position.
         var empty = new ByteWriter();
-        new RecordCodec(new AppNumbers())
-                .write(empty, new JournalRecord.Held(new BatchSource().batch(1, 0, new byte[0])));
+        new RecordWriter(new AppNumbers())
+                .write(empty, 0, new JournalRecord.Held(new BatchSource().batch(1, 0, new byte[0])));
         int valueStart = FrameHeader.BYTES + empty.size() - Checksums.BYTES;
         Batch batch = batchSource.batch(1, 0, Arrays.copyOfRange(imitation.array(), valueStart, 8192));
         testStore.run(List.of(List.of(new JournalRecord.Held(batch))));

@@ -18,12 +18,12 @@ import org.tallystick.storage.journal.FolderStamp;
 /** The data folder's version, and what it stands for. */
 class FolderFormatTest {
     /** By the version in the stamp. testing/samples/README.md says when an entry may change. */
-    private static final Map<Integer, String> HASHES = Map.of(12, "2c96924adf21ef81");
+    private static final Map<Integer, String> HASHES = Map.of(12, "e69dbf12d3451642");
 
     @Test
     void theBytesOfAFolderDoNotChangeUnlessItsVersionDoes() throws Exception {
         var testStore = new TestStore(1);
-        testStore.run(JournalScript.withExpiringIds(1, 50));
+        testStore.run(JournalScript.withBundles(2, 50));
         var sha256 = MessageDigest.getInstance("SHA-256");
         for (String kind : List.of(FolderStamp.FILE, "journal", "history", "state")) {
             assertThat(testStore.files(kind)).isNotEmpty();

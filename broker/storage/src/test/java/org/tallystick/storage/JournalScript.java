@@ -16,12 +16,14 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
 
 /** Makes up what a replica might journal: rival batches, pipelines, late proofs, view changes, trims and jumps. */
 final class JournalScript {
@@ -31,8 +33,13 @@ final class JournalScript {
     private final Random random;
     private final ModelStore modelStore = new ModelStore();
     private final boolean idsExpire;
+    private final List<Proposed> proposals = new ArrayList<>();
+    private final List<List<SignedVote>> envelopes = new ArrayList<>();
+    private boolean hasBundles;
     private int idleRows;
     private long clockMillis;
+
+    private record Proposed(Bundle bundle, List<Batch> batches) {}
 
     private JournalScript(long seed, boolean idsExpire) {
         this.idsExpire = idsExpire;
@@ -56,6 +63,13 @@ final class JournalScript {
         return of(journalScript, appends);
     }
 
+    /** Half of the records are votes on whole bundles, which go on for many appends, and whose quorums share signatures. */
+    static List<List<JournalRecord>> withBundles(long seed, int appends) {
+        var journalScript = new JournalScript(seed, seed % 2 == 0);
+        journalScript.hasBundles = true;
+        return of(journalScript, appends);
+    }
+
     private static List<List<JournalRecord>> of(JournalScript journalScript, int appends) {
         return IntStream.rangeClosed(1, appends).mapToObj(journalScript::append).toList();
     }
@@ -66,7 +80,7 @@ final class JournalScript {
         records.forEach(modelStore::apply);
         for (int i = random.nextInt(10); i > 0; i--) {
             clockMillis += random.nextInt(200);
-            records.add(record(random.nextInt(PARTITIONS)));
+            records.add(hasBundles && random.nextBoolean() ? bundleRecord() : record(random.nextInt(PARTITIONS)));
             modelStore.apply(records.getLast());
         }
         records.add(random.nextInt(records.size() + 1), new JournalRecord.Counter(number));
@@ -94,6 +108,38 @@ final class JournalScript {
             case 16 -> new JournalRecord.Released(partition, known(partition).hash());
             default -> new JournalRecord.Held(fresh(partition));
         };
+    }
+
+    private JournalRecord bundleRecord() {
+        if (proposals.isEmpty() || random.nextInt(4) == 0) {
+            List<Batch> batches =
+                    IntStream.range(0, PARTITIONS).mapToObj(this::fresh).toList();
+            var bundle = new Bundle(batches.stream()
+                    .map(batch -> Leaf.of(modelStore.partition(batch.partition()).view, batch))
+                    .toList());
+            proposals.add(new Proposed(bundle, batches));
+            envelopes.add(quorum().votes());
+            return new JournalRecord.Backed(bundle, batches, someLeaves(), someLeaves());
+        }
+        Proposed proposed = oneOfTheLast(proposals);
+        return switch (random.nextInt(6)) {
+            case 0 -> new JournalRecord.Backed(proposed.bundle, proposed.batches, someLeaves(), someLeaves());
+            case 1 -> new JournalRecord.Attested(proposed.bundle, someLeaves());
+            default -> {
+                Phase phase = random.nextInt(3) == 0 ? Phase.PREPARE : Phase.ATTEST;
+                yield new JournalRecord.Proven(
+                        new Quorum(phase, proposed.bundle, oneOfTheLast(envelopes), 3), someLeaves());
+            }
+        };
+    }
+
+    private <T> T oneOfTheLast(List<T> items) {
+        return items.get(Math.max(0, items.size() - 1 - random.nextInt(2) * random.nextInt(4)));
+    }
+
+    private BitSet someLeaves() {
+        int all = (1 << PARTITIONS) - 1;
+        return BitSet.valueOf(new long[] {random.nextBoolean() ? all : random.nextInt(all)});
     }
 
     /** Lets the other members run ahead until they have trimmed past this one, then catches up from their trim point. */

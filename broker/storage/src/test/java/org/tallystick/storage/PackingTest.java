@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +20,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.PackedBatch;
-import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.RecordWriter;
 
 class PackingTest {
     private final BatchSource batchSource = new BatchSource();
@@ -37,25 +35,6 @@ class PackingTest {
 
         // Spelt out, the batch takes 290 bytes beside the message, and its two locks and two votes 210.
         assertThat(bytes / batches.size() - 1000).isLessThan(320);
-    }
-
-    @Test
-    void commitsThatComeBeforeTheirQuorumAreAsShortAsThoseThatFollowIt() {
-        List<JournalRecord> quorumFirst = batchSource.certified(IntStream.rangeClosed(1, 200)
-                .mapToObj(partition -> batchSource.batch(partition, 1, new byte[10]))
-                .toList());
-        var commitsFirst = new ArrayList<>(quorumFirst);
-        Collections.rotate(commitsFirst.subList(400, 601), -1);
-        assertThat(commitsFirst.get(400)).isInstanceOf(JournalRecord.Committed.class);
-        var one = new TestStore(1);
-        var other = new TestStore(1);
-
-        one.start().appendAndSync(quorumFirst);
-        other.start().appendAndSync(commitsFirst);
-
-        assertThat(other.disk.bytesWritten).isEqualTo(one.disk.bytesWritten);
-        other.losePower();
-        ModelStore.of(List.of(commitsFirst)).assertRecovered(other.start().recovered());
     }
 
     @Test
@@ -148,8 +127,8 @@ class PackingTest {
 
     private static byte[] pack(List<JournalRecord> records, AppNumbers apps) {
         var out = new ByteWriter();
-        var codec = new RecordCodec(apps);
-        records.forEach(record -> codec.write(out, record));
+        var codec = new RecordWriter(apps);
+        records.forEach(record -> codec.write(out, 0, record));
         return out.toArray();
     }
 

@@ -88,6 +88,8 @@ final class SampleRecords {
 
     static Slice slice(int partition, int publisher, SequenceState from, List<byte[]> values, Random random) {
         var records = Records.of(values);
+        Signature issuerSignature =
+                publisher < 0 ? new Signature(bytes(Signature.BYTES, new Random(publisher))) : ISSUER_SIGNATURE;
         var header = new SliceHeader(
                 publisher(publisher), partition, from.session(), from.nextSequence(), records.count(), records.root());
         return new Slice(
@@ -95,7 +97,7 @@ final class SampleRecords {
                 new Authorship(
                         new MerklePath(0, 1, List.of()),
                         new Signature(bytes(Signature.BYTES, random)),
-                        ISSUER_SIGNATURE),
+                        issuerSignature),
                 records);
     }
 

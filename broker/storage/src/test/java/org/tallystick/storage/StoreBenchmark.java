@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,23 +21,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.storage.archive.KeepPolicy;
 import org.tallystick.storage.device.Disk;
 
 /**
- * Not a test; {@code tools/store-bench} runs it. {@code write FOLDER BATCHES_PER_MS SECONDS [RETENTION_SECONDS]} appends
- * one-message batches of 1 KiB from 15,200 apps over 6,000 partitions every 3 ms, and dies without closing. {@code read FOLDER
+ * Not a test; {@code tools/store-bench} runs it. {@code write FOLDER MESSAGES_PER_MS SECONDS [RETENTION_SECONDS]} appends
+ * messages of 1 KiB from 15,200 apps over 6,000 partitions, skewed as in peak.yaml, in waves of four frames each, and dies without closing. {@code read FOLDER
  * THREADS SECONDS} times the restart, and then reads whole partitions.
  */
 public final class StoreBenchmark {
     private static final int TOPICS = Integer.getInteger("topics", 400);
     private static final int PARTITIONS_PER_TOPIC = 15;
     private static final int PARTITIONS = TOPICS * PARTITIONS_PER_TOPIC;
-    private static final int PUBLISHERS_PER_TOPIC = 38;
-    private static final int LEADERS = 6;
     private static final int PACE_MILLIS = 3;
     private static final int PAYLOAD_BYTES = Integer.getInteger("payload", 1024);
 
@@ -92,18 +88,14 @@ public final class StoreBenchmark {
     private static void write(Store store, Path folder, int batchesPerAppend, int appends, Retention retention)
             throws Exception {
         store.appendAndSync(new BatchSource(_ -> retention).createTopics(TOPICS, PARTITIONS_PER_TOPIC));
-        List<BlockingQueue<List<JournalRecord>>> leaders = IntStream.range(0, LEADERS)
-                .mapToObj(leader -> startLeader(leader, batchesPerAppend, retention))
-                .toList();
+        var waves = new WaveSource(TOPICS, PARTITIONS_PER_TOPIC, PAYLOAD_BYTES, retention);
+        BlockingQueue<List<JournalRecord>> frames = waves.start(batchesPerAppend, PACE_MILLIS);
         long[] nanos = new long[appends];
         long start = System.nanoTime();
         Usage warm = Usage.now();
         int warmUp = appends / 2;
         for (int i = 0; i < appends; i++) {
-            var records = new ArrayList<JournalRecord>();
-            for (var leader : leaders) {
-                records.addAll(leader.take());
-            }
+            List<JournalRecord> records = frames.take();
             LockSupport.parkNanos(start + 1_000_000L * PACE_MILLIS * i - System.nanoTime());
             warm = i == warmUp ? Usage.now() : warm;
             long before = System.nanoTime();
@@ -123,7 +115,7 @@ public final class StoreBenchmark {
         double batches = (double) measured * batchesPerAppend;
         Arrays.sort(nanos, warmUp, appends);
         System.out.printf(
-                "second half: %.0f batches/s; append p50 %.2f, p99 %.2f, max %.1f ms; for each batch %.1f us appending, %.1f us in the background, %.0f bytes of garbage; wrote %.2f x the payload%n",
+                "second half: %.0f messages/s; append p50 %.2f, p99 %.2f, max %.1f ms; for each message %.2f us appending, %.2f us in the background, %.0f bytes of garbage; wrote %.2f x the payload%n",
                 batches * 1e9 / (double) (end.nanos - warm.nanos),
                 nanos[warmUp + measured / 2] / 1e6,
                 nanos[warmUp + measured * 99 / 100] / 1e6,
@@ -149,38 +141,6 @@ public final class StoreBenchmark {
             return new Usage(
                     System.nanoTime(), threads.getCurrentThreadCpuTime(), background, garbage, WRITTEN_BYTES.get());
         }
-    }
-
-    /** Makes one leader's bundles, a little ahead, with a clock that goes by the number of appends. */
-    private static BlockingQueue<List<JournalRecord>> startLeader(
-            int leader, int batchesPerAppend, Retention retention) {
-        var bundles = new ArrayBlockingQueue<List<JournalRecord>>(64);
-        var batchSource = new BatchSource(_ -> retention);
-        var random = new Random(leader);
-        byte[] payload = SampleRecords.bytes(PAYLOAD_BYTES, random);
-        Thread.ofVirtual().start(() -> {
-            for (int turn = 0; ; turn++) {
-                batchSource.clockMillis = (long) turn * PACE_MILLIS;
-                var bundle = new ArrayList<Batch>();
-                for (int i = 0; i < 6 && !retention.equals(Retention.FOREVER); i++) {
-                    batchSource
-                            .checkpointIfDue(1 + (6 * turn + i) * LEADERS % PARTITIONS + leader)
-                            .ifPresent(bundle::add);
-                }
-                for (int i = (leader + turn) % LEADERS; i < batchesPerAppend; i += LEADERS) {
-                    int index = random.nextInt(PARTITIONS / LEADERS) * LEADERS + leader;
-                    int app =
-                            index / PARTITIONS_PER_TOPIC * PUBLISHERS_PER_TOPIC + random.nextInt(PUBLISHERS_PER_TOPIC);
-                    bundle.add(batchSource.batch(1 + index, -1 - app, payload));
-                }
-                try {
-                    bundles.put(batchSource.certified(bundle));
-                } catch (InterruptedException e) {
-                    return;
-                }
-            }
-        });
-        return bundles;
     }
 
     private static void reportSpace(Store store, Path folder) throws IOException {

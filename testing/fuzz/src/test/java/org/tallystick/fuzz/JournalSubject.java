@@ -18,7 +18,7 @@ import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.FrameHeader;
-import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.RecordWriter;
 import org.tallystick.storage.journal.Segments;
 
 /**
@@ -50,8 +50,8 @@ final class JournalSubject implements Subject {
         }
         for (List<JournalRecord> records : MemoryFolder.appends().subList(0, 3)) {
             var body = new ByteWriter();
-            var codec = new RecordCodec(new AppNumbers());
-            records.forEach(record -> codec.write(body, record));
+            var codec = new RecordWriter(new AppNumbers());
+            records.forEach(record -> codec.write(body, FrameHeader.BYTES, record));
             seeds.add(Subject.choosing(FRAME_BODY, body.toArray()));
         }
         return seeds;

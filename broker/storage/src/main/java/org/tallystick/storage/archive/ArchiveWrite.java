@@ -6,13 +6,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.SpareFiles;
+import org.tallystick.storage.device.Tasks;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 
@@ -62,7 +61,7 @@ final class ArchiveWrite {
         for (FutureTask<HistoryFile> file : files) {
             file.run();
             if (file.isDone()) {
-                resultOf(file);
+                var _ = Tasks.resultOf(file);
             }
         }
     }
@@ -72,7 +71,7 @@ final class ArchiveWrite {
         work();
         var written = new ArrayList<HistoryFile>();
         for (FutureTask<HistoryFile> file : files) {
-            written.add(resultOf(file));
+            written.add(Tasks.resultOf(file));
         }
         return written;
     }
@@ -127,22 +126,6 @@ final class ArchiveWrite {
         } catch (MalformedException damaged) {
             // An empty block reads as damaged, so readers and the scrub report it until it is repaired.
             out.clear();
-        }
-    }
-
-    private static HistoryFile resultOf(Future<HistoryFile> file) throws IOException {
-        try {
-            return file.get();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted while a history file was being written", e);
-        } catch (ExecutionException e) {
-            switch (e.getCause()) {
-                case IOException cause -> throw cause;
-                case RuntimeException cause -> throw cause;
-                case Error cause -> throw cause;
-                case null, default -> throw new IOException(e);
-            }
         }
     }
 }

@@ -1,9 +1,14 @@
 package org.tallystick.storage.archive;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.RowKey;
 
 /** Consecutive batches of one partition that end in a certificate, in the journal or in the archive. It fits one range. */
 public interface Block {
@@ -28,6 +33,27 @@ public interface Block {
 
     default RawRange readAll() throws IOException {
         return Objects.requireNonNull(read(firstHeight() - 1, Room.ANY));
+    }
+
+    /**
+     * The height of its first batch above {@code afterHeight} that matches.
+     *
+     * @param publishers the {@link #bitOf} a publisher that every match has a slice of, or 0. It only saves reads
+     */
+    default OptionalLong firstMatch(long afterHeight, long publishers, Predicate<ByteBuffer> matches)
+            throws IOException {
+        List<ByteBuffer> batches =
+                Objects.requireNonNull(read(afterHeight, Room.ANY)).batches();
+        for (int i = 0; i < batches.size(); i++) {
+            if (matches.test(batches.get(i))) {
+                return OptionalLong.of(afterHeight + 1 + i);
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    static long bitOf(RowKey publisher) {
+        return 1L << (publisher.idHigh() & (Long.SIZE - 1));
     }
 
     /** Empty if the batch is only in memory and in the state file. */

@@ -1,9 +1,8 @@
 package org.tallystick.storage.history;
 
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
@@ -21,6 +20,8 @@ public final class HeightSearch {
     private final BlockLocator blocks;
     private final StoreState storeState;
 
+    private record Searched(OptionalLong match, long lastHeight) {}
+
     public HeightSearch(BlockLocator blocks) {
         this.blocks = blocks;
         this.storeState = blocks.storeState;
@@ -31,7 +32,7 @@ public final class HeightSearch {
         if (offset < bounds.start().nextOffset() || offset >= bounds.head().nextOffset()) {
             return Optional.empty();
         }
-        return find(partition, start -> start.parent().nextOffset() <= offset, batch -> {
+        return find(partition, start -> start.parent().nextOffset() <= offset, 0, batch -> {
             BatchHeader header = headerOf(batch);
             return header.firstOffset() <= offset && offset < header.nextOffset();
         });
@@ -44,6 +45,7 @@ public final class HeightSearch {
         return find(
                 partition,
                 start -> start.parent().timeMillis() < timeMillis,
+                0,
                 batch -> headerOf(batch).timeMillis() >= timeMillis);
     }
 
@@ -51,7 +53,7 @@ public final class HeightSearch {
         if (timeMillis > storeState.lastCheckpointMillis(partition)) {
             return Optional.empty();
         }
-        return find(partition, start -> start.lastCheckpointMillis() < timeMillis, batch -> {
+        return find(partition, start -> start.lastCheckpointMillis() < timeMillis, 0, batch -> {
             BatchHeader header = headerOf(batch);
             return header.sliceCount() == 0 && header.timeMillis() >= timeMillis;
         });
@@ -87,6 +89,7 @@ public final class HeightSearch {
                 partition,
                 start -> !publisher.isExpiredAt(start.parent().timeMillis())
                         && start.sequences().nextSequence(publisher.rowKey()) <= sequence,
+                Block.bitOf(publisher.rowKey()),
                 batch -> holds(new ByteReader(batch), publisher, sequence));
     }
 
@@ -100,12 +103,13 @@ public final class HeightSearch {
     }
 
     /** The first retained match, which lies in the last block that starts early enough, or else in the very first. */
-    private Optional<Long> find(int partition, Predicate<BlockStart> isEarlyEnough, Predicate<ByteBuffer> matches) {
+    private Optional<Long> find(
+            int partition, Predicate<BlockStart> isEarlyEnough, long publishers, Predicate<ByteBuffer> matches) {
         while (true) {
             LogBounds bounds = storeState.bounds(partition);
             try {
                 return bounds.holds(bounds.head().height())
-                        ? firstMatch(partition, bisect(bounds, isEarlyEnough), bounds, matches)
+                        ? firstMatch(partition, bisect(bounds, isEarlyEnough), bounds, publishers, matches)
                         : Optional.empty();
             } catch (BlockLocator.TrimmedException overtaken) {
                 // The trim point has moved, so search what is left.
@@ -131,21 +135,21 @@ public final class HeightSearch {
         return best;
     }
 
-    private Optional<Long> firstMatch(int partition, long from, LogBounds bounds, Predicate<ByteBuffer> matches)
+    private Optional<Long> firstMatch(
+            int partition, long from, LogBounds bounds, long publishers, Predicate<ByteBuffer> matches)
             throws BlockLocator.TrimmedException {
         // Copies of a block may be cut differently, so the match can lie in the next one. It is never a whole range
         // away.
         for (long height = from; bounds.holds(height) && height < from + Limits.MAX_RANGE_BATCHES; ) {
             long after = height - 1;
-            List<ByteBuffer> batches = blocks.use(
-                            partition, height, block -> Objects.requireNonNull(block.read(after, Block.Room.ANY)))
-                    .batches();
-            for (ByteBuffer batch : batches) {
-                if (matches.test(batch)) {
-                    return Optional.of(height);
-                }
-                height++;
+            Searched block = blocks.use(
+                    partition,
+                    height,
+                    next -> new Searched(next.firstMatch(after, publishers, matches), next.lastHeight()));
+            if (block.match.isPresent()) {
+                return Optional.of(block.match.getAsLong());
             }
+            height = block.lastHeight + 1;
         }
         return Optional.empty();
     }

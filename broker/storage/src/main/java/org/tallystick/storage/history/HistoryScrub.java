@@ -119,7 +119,7 @@ public final class HistoryScrub {
     private boolean isJournalWholeFrom(FrameHeader saved) {
         FrameHeader last = blocks.storeState.lastFrame();
         try {
-            return new JournalScanner(disk, stamp, blocks.storeState.appNumbers()).isWhole(saved, last);
+            return new JournalScanner(disk, stamp).isWhole(saved, last);
         } catch (IOException notTheData) {
             // A free segment may have been renamed while they were listed. The next round looks again.
             return true;

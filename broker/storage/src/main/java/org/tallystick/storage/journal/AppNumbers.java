@@ -57,7 +57,18 @@ public final class AppNumbers {
      * @param credential as a slice holds it
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Numbered(int number, App app, int hashCodeOfApp, byte[] credential) {}
+    record Numbered(int number, App app, int hashCodeOfApp, byte[] credential) {
+        /** One of the app's IDs. Making one takes several hashes, so it is better found. */
+        PublisherId publisher(long instance, long expiresAtMillis) {
+            PublisherId first = app.publisher();
+            if (first.instance() == instance && first.expiresAtMillis() == expiresAtMillis) {
+                return first;
+            }
+            var id = new ByteWriter(first.sizeBytes());
+            first.writeApp(id);
+            return ByteReader.decode(id.i64(instance).i64(expiresAtMillis).array(), PublisherId::read);
+        }
+    }
 
     private final Map<Long, Numbered> byHash = new ConcurrentHashMap<>();
     private final int[] countsByMember = new int[1 << Byte.SIZE];
@@ -65,8 +76,8 @@ public final class AppNumbers {
     private volatile int count;
 
     /**
-     * Those last found, each in one of two places. The map costs about ten cache misses, twice for each slice. An entry is
-     * immutable and is checked, so races do no harm.
+     * Those last found, each in one of two places. The map costs about ten cache misses. An entry is immutable and is
+     * checked, so races do no harm.
      */
     private final @Nullable Numbered[] recent = new Numbered[1 << 16];
 
@@ -84,12 +95,6 @@ public final class AppNumbers {
             count = numbered.number + 1;
             countsByMember[member]++;
             byHash.put(app.hash(), numbered);
-        }
-    }
-
-    public void assignIfNew(Slice slice) {
-        if (find(slice) == null) {
-            assign(App.of(slice));
         }
     }
 

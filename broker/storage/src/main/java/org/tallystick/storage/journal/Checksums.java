@@ -18,13 +18,27 @@ public final class Checksums {
 
     /** Appends the checksum of all that was written since {@code from}. */
     public static void append(ByteWriter out, int from) {
-        int checksum = of(out.array(), from, out.size() - from);
+        append(out, from, 0);
+    }
+
+    /** @param meant stands for what the bytes only refer to, so that it is covered too */
+    static void append(ByteWriter out, int from, int meant) {
+        int checksum = of(out.array(), from, out.size() - from) ^ meant;
         out.u16(checksum >>> 16).u16(checksum & 0xffff);
     }
 
     /** Whether the bytes from {@code from} to {@code to} end in the checksum of the rest. */
     public static boolean holds(byte[] bytes, int from, int to) {
+        return holds(bytes, from, to, 0);
+    }
+
+    static boolean holds(byte[] bytes, int from, int to, int meant) {
         int end = to - BYTES;
-        return end >= from && ByteBuffer.wrap(bytes).getInt(end) == of(bytes, from, end - from);
+        return end >= from && ByteBuffer.wrap(bytes).getInt(end) == (of(bytes, from, end - from) ^ meant);
+    }
+
+    /** Adds the hash code of one more thing that is referred to. */
+    static int mix(int meant, int hashCode) {
+        return 31 * meant + hashCode;
     }
 }

@@ -1,30 +1,33 @@
 package org.tallystick.storage.journal;
 
+import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.consensus.durable.JournalRecord;
 
 /**
  * A frame that is on the disk.
  *
- * @param bounds where each record starts, counted from the frame's start, and then where the last one ends
+ * @param growthBytes how much more its batches take as they travel, and so in history, than they take here
+ * @param slices how many its batches have. A checkpoint counts as one
  */
-public record JournalFrame(FrameHeader header, List<JournalRecord> records, int[] bounds) {
-    public long positionOf(int record) {
-        return header.position() + bounds[record];
-    }
+public record JournalFrame(FrameHeader header, List<FrameEntry> entries, long growthBytes, int slices) {
+    /** Gathers a frame's entries. */
+    static final class Builder {
+        private final List<FrameEntry> entries = new ArrayList<>();
+        private long growthBytes;
+        private int slices;
 
-    /** How much more its batches take as they travel, and so in history, than they take here. */
-    public long growthBytes() {
-        long bytes = 0;
-        for (int i = 0; i < records.size(); i++) {
-            if (records.get(i) instanceof JournalRecord.Held held) {
-                bytes += Math.max(0, held.batch().sizeBytes() - (bounds[i + 1] - bounds[i]));
-            }
+        void add(FrameEntry entry) {
+            entries.add(entry);
         }
-        return bytes;
-    }
 
-    public Extent extentOf(int record) {
-        return new Extent(positionOf(record), bounds[record + 1] - bounds[record]);
+        void hold(BatchNote batch, long position, int recordBytes) {
+            entries.add(new FrameEntry.Holding(batch, position));
+            growthBytes += Math.max(0, batch.sizeBytes() - recordBytes);
+            slices += Math.max(1, batch.sliceCount());
+        }
+
+        JournalFrame build(FrameHeader header) {
+            return new JournalFrame(header, entries, growthBytes, slices);
+        }
     }
 }

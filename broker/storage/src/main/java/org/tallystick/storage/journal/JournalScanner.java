@@ -1,73 +1,69 @@
 package org.tallystick.storage.journal;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
-import org.tallystick.storage.device.StorageException;
 
 /** Reads the journal as a start finds it, and tells a torn end from lost data. It changes nothing. */
 public final class JournalScanner {
     private static final int SEARCH_BYTES = 64 * Limits.KIB;
 
-    /** A frame that has passed its checksums. */
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Intact(FrameHeader header, byte[] body) {}
-
     private final Disk disk;
     private final long salt;
-    private final AppNumbers apps;
     private final NavigableMap<Integer, Long> sizes;
 
     /** Where a frame may begin whose read has failed. A later read may succeed, and must not make it pass for a torn one. */
-    private final Set<Long> unreadable = new HashSet<>();
+    private final Set<Long> unreadable = ConcurrentHashMap.newKeySet();
 
-    /** @param apps as of the frame before the one that is decoded */
-    public JournalScanner(Disk disk, FolderStamp stamp, AppNumbers apps) throws IOException {
-        this.apps = apps;
+    public JournalScanner(Disk disk, FolderStamp stamp) throws IOException {
         this.disk = disk;
         this.salt = stamp.salt();
         this.sizes = Segments.sizes(disk);
     }
 
-    /** The intact frame that follows {@code previous}, if there is one. */
+    /** The header of the frame that follows {@code previous}, if there is one. */
     @Nullable
-    Intact next(FrameHeader previous) throws IOException {
+    FrameHeader headerAfter(FrameHeader previous) throws IOException {
         FrameHeader header = headerAt(previous.end());
         if (header == null) {
             header = headerAt(Segments.position(Segments.segmentOf(previous.end()) + 1, 0));
         }
-        if (header == null
-                || header.sequence() != previous.sequence() + 1
-                || !exists(header.position(), header.frameBytes())) {
-            return null;
-        }
+        return header != null
+                        && header.sequence() == previous.sequence() + 1
+                        && exists(header.position(), header.frameBytes())
+                ? header
+                : null;
+    }
+
+    /** Empty unless it passes its checksum. Any thread may call this. */
+    Optional<byte[]> intactBodyOf(FrameHeader header) throws IOException {
         byte[] body = readOfFrame(header.position(), FrameHeader.BYTES, header.bodyBytes());
-        return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? new Intact(header, body) : null;
+        return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? Optional.of(body) : Optional.empty();
+    }
+
+    private @Nullable FrameHeader intactAfter(FrameHeader previous) throws IOException {
+        FrameHeader header = headerAfter(previous);
+        return header != null && intactBodyOf(header).isPresent() ? header : null;
     }
 
     /** Whether a start from a state file that names {@code saved} would find that frame, and all up to {@code last}. */
     public boolean isWhole(FrameHeader saved, FrameHeader last) throws IOException {
         FrameHeader reached = saved.sequence() == 0 ? saved : headerAt(saved.position());
         while (reached != null && reached.sequence() < last.sequence()) {
-            Intact frame = next(reached);
-            reached = frame == null ? null : frame.header();
+            reached = intactAfter(reached);
         }
         return last.equals(reached);
     }
 
     public boolean goesOnAfter(FrameHeader last) throws IOException {
-        return next(last) != null;
+        return intactAfter(last) != null;
     }
 
     /** Describes the evidence, if any, that something was synced and is gone. This scanner must have found no frame after {@code last}. */
@@ -141,28 +137,5 @@ public final class JournalScanner {
         return exists(position, FrameHeader.BYTES)
                 ? FrameHeader.decodeSalted(readOfFrame(position, 0, FrameHeader.BYTES), 0, salt, position)
                 : null;
-    }
-
-    /** Any thread may call this. */
-    JournalFrame decode(Intact frame) {
-        FrameHeader header = frame.header;
-        byte[] body = frame.body;
-        var in = new ByteReader(body);
-        var codec = new RecordCodec(apps);
-        var records = new ArrayList<JournalRecord>();
-        IntStream.Builder bounds = IntStream.builder().add(FrameHeader.BYTES);
-        try {
-            while (in.remaining() > 0) {
-                records.add(codec.read(body, in));
-                bounds.add(FrameHeader.BYTES + in.position());
-            }
-        } catch (MalformedException e) {
-            // The checksum holds, so the disk is not at fault, and cutting the journal here would destroy good data.
-            throw new StorageException("""
-                    The journal frame at %s is intact, but this release cannot read it: %s.
-                    No data was dropped. Start the release that wrote it, or keep the folder and report this as a bug.\
-                    """.formatted(Segments.describe(disk, header.position()), e.getMessage()), e);
-        }
-        return new JournalFrame(header, records, bounds.build().toArray());
     }
 }

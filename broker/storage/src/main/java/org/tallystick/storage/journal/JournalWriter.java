@@ -32,7 +32,7 @@ public final class JournalWriter {
     private final Disk disk;
     private final long salt;
     private final Sizes sizes;
-    private final AppNumbers apps;
+    private final RecordWriter encoder;
     private final byte[] zeros;
     private final SegmentSupply supply;
     private final CRC32C checksum = new CRC32C();
@@ -52,7 +52,7 @@ public final class JournalWriter {
         this.disk = disk;
         this.salt = stamp.salt();
         this.sizes = sizes;
-        this.apps = apps;
+        this.encoder = new RecordWriter(apps);
         this.zeros = new byte[Math.max(sizes.prewriteBytes() + sizes.blockBytes(), FrameHeader.BYTES)];
         this.sequence = last.sequence();
         this.segment = Segments.segmentOf(last.end());
@@ -76,6 +76,11 @@ public final class JournalWriter {
         supply.prepareAfter(segment, Segments.segmentOf(saved.position()));
     }
 
+    /** No later frame refers to an earlier one, so a restart may begin here. Call it between appends. */
+    public void standAlone() {
+        encoder.forgetBundles();
+    }
+
     public JournalFrame append(List<JournalRecord> records) throws IOException {
         if (offset >= MAX_SEGMENT_BYTES) {
             supply.prepareAfter(segment, 0);
@@ -89,7 +94,7 @@ public final class JournalWriter {
         String file = Segments.name(segment);
         JournalFrame frame;
         try {
-            frame = write(file, RecordCodec.withQuorumsBeforeCommits(records));
+            frame = write(file, records);
             // P1: a vote leaves the node only after this returns. A crash before then leaves at most this frame torn,
             // because no earlier frame shares a block with it.
             disk.sync(file);
@@ -112,26 +117,24 @@ public final class JournalWriter {
         buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
         checksum.reset();
         writtenBytes = 0;
-        int[] bounds = new int[records.size() + 1];
-        bounds[0] = buffer.size();
+        long position = Segments.position(segment, offset);
+        int checked = buffer.size();
         byte[] firstBlock = null;
-        var codec = new RecordCodec(apps);
-        for (int i = 0; i < records.size(); i++) {
+        for (JournalRecord record : records) {
             if (buffer.size() >= PIECE_BYTES) {
                 firstBlock = firstBlock == null ? Arrays.copyOf(buffer.array(), sizes.blockBytes()) : firstBlock;
+                checksum.update(buffer.array(), checked, buffer.size() - checked);
                 writeWholeBlocks(file);
+                checked = buffer.size();
             }
-            int from = buffer.size();
-            codec.write(buffer, records.get(i));
-            checksum.update(buffer.array(), from, buffer.size() - from);
-            bounds[i + 1] = writtenBytes + buffer.size();
+            encoder.write(buffer, position + writtenBytes, record);
         }
-        int end = bounds[records.size()];
+        checksum.update(buffer.array(), checked, buffer.size() - checked);
+        int end = writtenBytes + buffer.size();
         int frameBytes = end + Math.floorMod(-end, sizes.blockBytes());
         buffer.raw(zeros, 0, frameBytes - end);
-        var header = new FrameHeader(
-                sequence + 1, Segments.position(segment, offset), end - FrameHeader.BYTES, frameBytes, (int)
-                        checksum.getValue());
+        var header =
+                new FrameHeader(sequence + 1, position, end - FrameHeader.BYTES, frameBytes, (int) checksum.getValue());
         System.arraycopy(
                 header.encodeSalted(salt), 0, firstBlock == null ? buffer.array() : firstBlock, 0, FrameHeader.BYTES);
         if (firstBlock != null) {
@@ -139,7 +142,7 @@ public final class JournalWriter {
         }
         prewriteAfter(frameBytes);
         writeWholeBlocks(file);
-        return new JournalFrame(header, records, bounds);
+        return encoder.finishFrame(header);
     }
 
     /** A sync that grows the file also commits the file system's own journal, and takes about twice as long. */

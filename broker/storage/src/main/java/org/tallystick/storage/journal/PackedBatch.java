@@ -1,7 +1,7 @@
 package org.tallystick.storage.journal;
 
 import java.nio.ByteBuffer;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -13,16 +13,14 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * A batch's record in the journal. Most batches hold one message, so what surrounds it is much of what a disk must take:
  * numbers are written short, and a known app by its number. Unpacking hashes nothing.
  */
 public final class PackedBatch {
-    static final int TYPE = 1;
-
     /** For the type, the checksum, and a header whose numbers are all at their longest. */
     private static final int MOST_EXTRA_BYTES = 16;
 
@@ -33,34 +31,84 @@ public final class PackedBatch {
         return batchBytes + MOST_EXTRA_BYTES;
     }
 
-    static void write(ByteWriter out, Batch batch, AppNumbers apps) {
+    static BatchNote write(ByteWriter out, Batch batch, AppNumbers apps) {
         int start = out.size();
-        writeHeader(out.u8(TYPE), batch.header());
+        var note = new BatchNote(batch.header(), batch.hash());
+        writeHeader(out.u8(RecordType.HELD), note.header());
         int meant = 0;
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
-            SliceHeader header = slices.get(i).header();
-            AppNumbers.Numbered numbered = apps.find(slices.get(i));
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            Slice slice = batch.slice(i);
+            AppNumbers.Numbered numbered = apps.find(slice);
             VarLongs.write(out, numbered == null ? 0 : numbered.number() + 1L);
             if (numbered == null) {
-                out.put(header.publisher());
+                out.put(slice.publisher());
             } else {
                 meant = mix(meant, numbered);
-                VarLongs.write(out, header.publisher().instance());
-                VarLongs.write(out, header.publisher().expiresAtMillis());
+                VarLongs.write(out, slice.instance());
+                VarLongs.write(out, slice.expiresAtMillis());
             }
-            VarLongs.write(out, header.session());
+            VarLongs.write(out, slice.session());
             // It is nearly always the same session, which then takes one byte.
-            VarLongs.write(out, header.session() ^ header.previousSession());
-            VarLongs.write(out, header.firstSequence());
-            slices.get(i).writeAuthorshipAndRecords(out, numbered == null);
+            VarLongs.write(out, slice.session() ^ slice.previousSession());
+            VarLongs.write(out, slice.firstSequence());
+            slice.writeAuthorshipAndRecords(out, numbered == null);
+            note.setSlice(i, slice, numbered != null);
         }
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint != null) {
             out.put(checkpoint);
         }
-        int checksum = Checksums.of(out.array(), start, out.size() - start) ^ meant;
-        out.u16(checksum >>> 16).u16(checksum & 0xffff);
+        Checksums.append(out, start, meant);
+        note.setBatch(batch);
+        return note;
+    }
+
+    /**
+     * Moves past a record whose type has just been read, and takes a note of its batch.
+     *
+     * @param in reads {@code frame} from its start
+     * @param hash the batch's, if it is known
+     */
+    static BatchNote skim(byte[] frame, ByteReader in, @Nullable Digest hash, AppNumbers apps) {
+        int start = in.position() - 1;
+        BatchHeader header = readHeader(in);
+        var note = new BatchNote(header, hash != null ? hash : header.hash());
+        int meant = 0;
+        for (int i = 0; i < header.sliceCount(); i++) {
+            long number = VarLongs.read(in) - 1;
+            AppNumbers.Numbered numbered = number == AppNumbers.UNKNOWN ? null : apps.named(number);
+            meant = numbered == null ? meant : mix(meant, numbered);
+            skimSlice(in, note, i, numbered);
+        }
+        if (header.sliceCount() == 0) {
+            note.setBatch(new Batch(header, Checkpoint.read(in)));
+        } else {
+            note.setUnpacking(() -> {
+                var batch = new ByteWriter(note.sizeBytes());
+                var _ = unpack(frame, start, frame.length, apps, batch);
+                return ByteReader.decode(ByteBuffer.wrap(batch.array(), 0, batch.size()), Batch::read);
+            });
+        }
+        in.skip(Checksums.BYTES);
+        MalformedException.require(Checksums.holds(frame, start, in.position(), meant), "the checksum is wrong");
+        return note;
+    }
+
+    private static void skimSlice(ByteReader in, BatchNote note, int index, AppNumbers.@Nullable Numbered app) {
+        PublisherId publisher =
+                app == null ? PublisherId.read(in) : app.publisher(VarLongs.read(in), VarLongs.read(in));
+        long session = VarLongs.readU64(in);
+        var _ = VarLongs.read(in);
+        long firstSequence = VarLongs.readU64(in);
+        int authorship = in.position();
+        Authorship.skipToIssuerSignature(in);
+        int sizeBytes = publisher.sizeBytes() + Slice.PLACE_BYTES + in.position() - authorship + Signature.BYTES;
+        if (app == null) {
+            note.addUnnumbered(new AppNumbers.App(publisher, Signature.read(in)));
+        }
+        int records = in.position();
+        int count = Records.skip(in);
+        note.setSlice(index, publisher.rowKey(), session, firstSequence, count, sizeBytes + in.position() - records);
     }
 
     private static void writeHeader(ByteWriter out, BatchHeader header) {
@@ -96,7 +144,7 @@ public final class PackedBatch {
     public static int unpack(byte[] bytes, int from, int to, AppNumbers apps, ByteWriter out) {
         var in = new ByteReader(bytes, from, to - from);
         int base = from - in.position();
-        MalformedException.require(in.u8() == TYPE, "no batch lies there");
+        MalformedException.require(in.u8() == RecordType.HELD, "no batch lies there");
         BatchHeader header = readHeader(in);
         out.put(header);
         int meant = 0;
@@ -156,6 +204,6 @@ public final class PackedBatch {
      * what it kept from before must then read as damaged.
      */
     private static int mix(int meant, AppNumbers.Numbered numbered) {
-        return 31 * meant + numbered.hashCodeOfApp();
+        return Checksums.mix(meant, numbered.hashCodeOfApp());
     }
 }

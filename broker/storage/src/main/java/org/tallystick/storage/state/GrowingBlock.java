@@ -7,8 +7,10 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.IncomingBlock;
+import org.tallystick.storage.journal.BatchNote;
 import org.tallystick.storage.journal.Extent;
 
 /** Gathers a partition's newest certified batches while they lie scattered in the journal. */
@@ -36,7 +38,7 @@ final class GrowingBlock {
     boolean hasRoomFor(HeldBatch[] chain) {
         long bytes = batchBytes;
         for (HeldBatch link : chain) {
-            bytes += link.batch().sizeBytes();
+            bytes += link.note.sizeBytes();
         }
         return count + chain.length <= Limits.MAX_RANGE_BATCHES && bytes <= targetBytes;
     }
@@ -48,17 +50,20 @@ final class GrowingBlock {
             if (at == places.length) {
                 places = Arrays.copyOf(places, 2 * at);
             }
-            Batch batch = chain[i].batch();
-            if (chain[i].position() == HeldBatch.NOWHERE) {
+            BatchNote batch = chain[i].note;
+            if (chain[i].position == HeldBatch.NOWHERE) {
                 carried = carried.isEmpty() ? new HashMap<>() : carried;
-                carried.put(batch.height(), batch);
+                carried.put(batch.height(), batch.batch());
             }
-            places[at + JournalBlock.BATCH_POSITION] = chain[i].position();
+            places[at + JournalBlock.BATCH_POSITION] = chain[i].position;
             places[at + JournalBlock.CERTIFICATE_POSITION] = record.position();
             places[at + JournalBlock.LENGTHS] =
                     (long) batch.sizeBytes() << 32 | (i == chain.length - 1 ? record.length() : 0);
+            for (int slice = 0; slice < batch.sliceCount(); slice++) {
+                places[at + JournalBlock.PUBLISHERS] |= Block.bitOf(batch.rowKeyOf(slice));
+            }
             batchBytes += batch.sizeBytes();
-            lastTimeMillis = batch.header().timeMillis();
+            lastTimeMillis = batch.timeMillis();
         }
         certificate = proof;
     }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Batch;
@@ -22,7 +24,8 @@ import org.tallystick.storage.journal.Segments;
 /**
  * A block whose batches lie scattered in the journal. Unlike an archived one, it can end at any of its certificates.
  *
- * @param places for each batch: its record's position, its certificate's, and both lengths. The second is 0 if it has none
+ * @param places for each batch: its record's position, its certificate's, both lengths, of which the second is 0 if it has none,
+ *     and a {@linkplain Block#bitOf bit} for each of its publishers
  * @param carried by height, batches that were held for so long that their records are gone
  */
 record JournalBlock(
@@ -36,7 +39,8 @@ record JournalBlock(
     static final int BATCH_POSITION = 0;
     static final int CERTIFICATE_POSITION = 1;
     static final int LENGTHS = 2;
-    static final int FIELDS = 3;
+    static final int PUBLISHERS = 3;
+    static final int FIELDS = 4;
 
     @Override
     public long lastHeight() {
@@ -51,17 +55,32 @@ record JournalBlock(
         }
         var batches = new ArrayList<ByteBuffer>((int) (last - afterHeight));
         for (long height = afterHeight + 1; height <= last; height++) {
-            Batch inMemory = carried.isEmpty() ? null : carried.get(height);
-            batches.add(
-                    inMemory != null
-                            ? ByteBuffer.wrap(inMemory.encode())
-                            : records.batch(field(height, BATCH_POSITION), batchBytes(height), partition(), height));
+            batches.add(batchAt(height));
         }
         QuorumProof certificate = last == lastHeight()
                 ? lastCertificate.cut()
                 : records.certificate(
                         new Extent(field(last, CERTIFICATE_POSITION), certificateLength(last)), batches.getLast());
         return new RawRange(batches, ByteBuffer.wrap(certificate.encode()));
+    }
+
+    /** Each batch is a read of its own here, so it reads as few as it can. */
+    @Override
+    public OptionalLong firstMatch(long afterHeight, long publishers, Predicate<ByteBuffer> matches)
+            throws IOException {
+        for (long height = afterHeight + 1; height <= lastHeight(); height++) {
+            if ((field(height, PUBLISHERS) & publishers) == publishers && matches.test(batchAt(height))) {
+                return OptionalLong.of(height);
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    private ByteBuffer batchAt(long height) throws IOException {
+        Batch inMemory = carried.isEmpty() ? null : carried.get(height);
+        return inMemory != null
+                ? ByteBuffer.wrap(inMemory.encode())
+                : records.batch(field(height, BATCH_POSITION), batchBytes(height), partition(), height);
     }
 
     @Override

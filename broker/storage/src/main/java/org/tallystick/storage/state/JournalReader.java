@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
-import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
@@ -16,8 +14,9 @@ import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Extent;
+import org.tallystick.storage.journal.FrameEntry;
 import org.tallystick.storage.journal.PackedBatch;
-import org.tallystick.storage.journal.RecordCodec;
+import org.tallystick.storage.journal.RecordReader;
 import org.tallystick.storage.journal.Segments;
 
 /** Reads single batches and certificates back from the journal. Thread-safe. */
@@ -28,7 +27,7 @@ final class JournalReader {
     private final AppNumbers apps;
 
     /** A reader of many partitions meets the same bundles again, and decoding one hashes all its leaves. */
-    private final LinkedHashMap<Extent, JournalRecord> proofs = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Extent, FrameEntry.Proofs> proofs = new LinkedHashMap<>(16, 0.75f, true);
 
     JournalReader(Disk disk, AppNumbers apps) {
         this.disk = disk;
@@ -59,16 +58,11 @@ final class JournalReader {
     QuorumProof certificate(Extent extent, ByteBuffer batch) throws IOException {
         try {
             Digest hash = BatchHeader.read(new ByteReader(batch)).hash();
-            JournalRecord record = proof(extent);
-            if (record instanceof JournalRecord.Adopted(QuorumProof proof)
-                    && proof.leaf().batchHash().equals(hash)) {
-                return proof;
-            }
-            if (record instanceof JournalRecord.Proven(Quorum quorum, BitSet indexes)) {
-                for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
-                    if (quorum.bundle().leaf(i).batchHash().equals(hash)) {
-                        return quorum.proofOf(i);
-                    }
+            FrameEntry.Proofs record = proof(extent);
+            BitSet indexes = record.indexes();
+            for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
+                if (record.leaves().hashAt(i).equals(hash)) {
+                    return record.byIndex().apply(i);
                 }
             }
             throw new MalformedException("the certificate is for another batch");
@@ -77,14 +71,14 @@ final class JournalReader {
         }
     }
 
-    private JournalRecord proof(Extent extent) throws IOException {
+    private FrameEntry.Proofs proof(Extent extent) throws IOException {
         synchronized (proofs) {
-            JournalRecord cached = proofs.get(extent);
+            FrameEntry.Proofs cached = proofs.get(extent);
             if (cached != null) {
                 return cached;
             }
         }
-        JournalRecord record = RecordCodec.readProof(disk, extent);
+        FrameEntry.Proofs record = new RecordReader(disk, apps).readProofs(extent);
         synchronized (proofs) {
             proofs.put(extent, record);
             if (proofs.size() > CACHED_PROOFS) {

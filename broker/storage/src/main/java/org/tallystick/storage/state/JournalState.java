@@ -8,10 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
@@ -21,15 +19,15 @@ import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Snapshot;
-import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.AppNumbers;
-import org.tallystick.storage.journal.Extent;
+import org.tallystick.storage.journal.BatchNote;
+import org.tallystick.storage.journal.FrameEntry;
 import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.JournalFrame;
+import org.tallystick.storage.journal.Leaves;
 import org.tallystick.storage.journal.Segments;
 
 /** The sum of the frames applied so far. Callers hold {@link StoreState}'s lock, except to read the volatile fields and a log's trim point. */
@@ -68,7 +66,8 @@ final class JournalState {
         image.header.witnessed().forEach(progress -> witnessed.put(progress.signer(), progress));
         image.apps.forEach(apps::assign);
         image.governance.forEach(this::govern);
-        image.partitions.forEach(partition -> partitions.put(partition.partition(), new PartitionState(partition)));
+        image.partitions.forEach(
+                partition -> partitions.put(partition.partition(), new PartitionState(partition, apps)));
         image.openBlocks.forEach(block -> partition(block.partition()).log.onSavedUpTo(block.lastHeight(), block));
     }
 
@@ -85,28 +84,28 @@ final class JournalState {
     }
 
     void apply(JournalFrame frame) {
-        List<JournalRecord> records = frame.records();
-        for (int i = 0; i < records.size(); i++) {
-            // Plain tests for the frequent kinds: a switch on types is slow until it has been fully compiled.
-            JournalRecord record = records.get(i);
-            if (record instanceof JournalRecord.Held(Batch batch)) {
-                partition(batch.partition()).hold(batch, frame.positionOf(i));
-            } else if (record instanceof JournalRecord.Prepared(Leaf leaf)) {
-                partition(leaf.partition()).prepared.set(leaf);
-            } else if (record instanceof JournalRecord.Committed(Leaf leaf)) {
-                partition(leaf.partition()).committed.set(leaf);
-            } else {
-                apply(record, frame.extentOf(i));
+        for (FrameEntry entry : frame.entries()) {
+            // Plain tests: a switch on types is slow until it has been fully compiled.
+            if (entry instanceof FrameEntry.Holding(BatchNote batch, long position)) {
+                partition(batch.partition()).hold(batch, position);
+            } else if (entry instanceof FrameEntry.OwnVotes votes) {
+                vote(votes);
+            } else if (entry instanceof FrameEntry.Proofs proofs) {
+                prove(proofs);
+            } else if (entry instanceof FrameEntry.Other(JournalRecord record)) {
+                apply(record);
             }
         }
         lastFrame = frame.header();
     }
 
-    private void apply(JournalRecord record, Extent extent) {
+    /** Lets go of the frames that a replay has read. */
+    void unpackHeld() {
+        partitions.values().forEach(PartitionState::heldBatches);
+    }
+
+    private void apply(JournalRecord record) {
         switch (record) {
-            case JournalRecord.Proven(Quorum quorum, BitSet indexes) -> prove(quorum, indexes, extent);
-            case JournalRecord.Adopted(QuorumProof proof) ->
-                prove(proof.phase(), proof.leaf(), new LockProof(proof), extent);
             case JournalRecord.Released released ->
                 partition(released.partition()).release(released.batchHash());
             case JournalRecord.Skipped(LogStart start) -> skip(start);
@@ -122,45 +121,57 @@ final class JournalState {
             case JournalRecord.Starts latest -> starts = latest;
             case JournalRecord.Backed _,
                     JournalRecord.Attested _,
+                    JournalRecord.Proven _,
+                    JournalRecord.Adopted _,
                     JournalRecord.Held _,
                     JournalRecord.Prepared _,
                     JournalRecord.Committed _ -> throw new AssertionError();
         }
     }
 
-    private void prove(Quorum quorum, BitSet indexes, Extent record) {
-        IntFunction<QuorumProof> proofs = quorum.proofs();
-        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-            prove(quorum.phase(), quorum.bundle().leaf(index), new LockProof(proofs, index), record);
+    private void vote(FrameEntry.OwnVotes votes) {
+        Leaves leaves = votes.leaves();
+        BitSet indexes = votes.indexes();
+        for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
+            PartitionState partition = partition(leaves.partitionAt(i));
+            (votes.areCommits() ? partition.committed : partition.prepared).set(leaves.leaf(i));
         }
     }
 
-    private void prove(Phase phase, Leaf leaf, LockProof proof, Extent record) {
-        PartitionState partition = partition(leaf.partition());
-        partition.yieldLockTo(leaf, recovery.enacted());
-        partition.offerLock(leaf, proof);
-        HeldBatch[] chain = phase == Phase.ATTEST ? partition.chainTo(leaf) : null;
-        if (chain != null) {
-            partition.log.beginChain(chain, proof, record, blockBytes);
-            for (HeldBatch link : chain) {
-                certify(partition, link.batch());
+    private void prove(FrameEntry.Proofs proofs) {
+        Leaves leaves = proofs.leaves();
+        BitSet indexes = proofs.indexes();
+        for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
+            PartitionState partition = partition(leaves.partitionAt(i));
+            var proof = new LockProof(proofs.byIndex(), i);
+            if (partition.hasLockFromBefore(recovery.enacted())) {
+                partition.yieldLockTo(leaves.leaf(i), recovery.enacted());
             }
-            partition.dropSettled();
+            partition.offerLock(leaves.viewAt(i), leaves.heightAt(i), proof);
+            HeldBatch[] chain =
+                    proofs.phase() == Phase.ATTEST ? partition.chainTo(leaves.heightAt(i), leaves.hashAt(i)) : null;
+            if (chain != null) {
+                partition.log.beginChain(chain, proof, proofs.record(), blockBytes);
+                for (HeldBatch link : chain) {
+                    certify(partition, link.note);
+                }
+                partition.dropSettled();
+            }
         }
     }
 
-    private void certify(PartitionState partition, Batch batch) {
-        if (batch.checkpoint() == null) {
-            partition.log.append(batch, apps);
+    private void certify(PartitionState partition, BatchNote batch) {
+        if (batch.sliceCount() > 0) {
+            partition.log.appendRecords(batch);
+            batch.unnumberedApps().forEach(apps::assign);
         } else {
             Snapshot startBefore = partition.log.summary().start();
-            partition.log.append(batch, apps);
-            newestCheckpointMillis =
-                    Math.max(newestCheckpointMillis, batch.header().timeMillis());
+            partition.log.appendCheckpoint(batch.batch());
+            newestCheckpointMillis = Math.max(newestCheckpointMillis, batch.timeMillis());
             noteTrim(startBefore, partition);
         }
         if (partition.id == Catalog.GOVERNANCE_PARTITION) {
-            govern(batch);
+            govern(batch.batch());
         }
     }
 
@@ -201,7 +212,7 @@ final class JournalState {
 
     private PartitionState lookUpOrAdd(int id) {
         PartitionState known =
-                partitions.computeIfAbsent(id, _ -> new PartitionState(PartitionImage.empty(genesis(id))));
+                partitions.computeIfAbsent(id, _ -> new PartitionState(PartitionImage.empty(genesis(id)), apps));
         if (recent.length < 2 * partitions.size()) {
             recent = new PartitionState[2 * recent.length];
         }

@@ -7,18 +7,17 @@ import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
-import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
-import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.BatchNote;
 import org.tallystick.storage.journal.Extent;
 import org.tallystick.storage.journal.VarLongs;
 
@@ -42,8 +41,17 @@ final class LogState {
 
     private volatile long startHeight;
 
-    private ChainHead head;
+    // The parts of its head. An object for each batch would be a further cache miss, and work for the collector.
+    private int partition;
     private long height;
+    private long nextOffset;
+    private long timeMillis;
+    private long governanceHeight;
+    private long hashA;
+    private long hashB;
+    private long hashC;
+    private long hashD;
+
     private LogSummary summary;
     private SequenceTable sequences;
     private @Nullable GrowingBlock growing;
@@ -83,11 +91,24 @@ final class LogState {
 
     LogBounds bounds() {
         return new LogBounds(
-                ChainHead.read(new ByteReader(start.array())), head, skippedTo, checkpointHeight, peersCheckpoint);
+                ChainHead.read(new ByteReader(start.array())), head(), skippedTo, checkpointHeight, peersCheckpoint);
     }
 
     ChainHead head() {
-        return head;
+        return new ChainHead(
+                partition, height, nextOffset, timeMillis, governanceHeight, new Digest(hashA, hashB, hashC, hashD));
+    }
+
+    private void setHead(ChainHead head) {
+        partition = head.partition();
+        height = head.height();
+        nextOffset = head.nextOffset();
+        timeMillis = head.timeMillis();
+        governanceHeight = head.governanceHeight();
+        hashA = head.hash().a();
+        hashB = head.hash().b();
+        hashC = head.hash().c();
+        hashD = head.hash().d();
     }
 
     long height() {
@@ -100,8 +121,7 @@ final class LogState {
         checkpointHeight = bounds.checkpointHeight();
         peersCheckpoint = bounds.peersCheckpoint();
         startHeight = bounds.start().height();
-        head = bounds.head();
-        height = head.height();
+        setHead(bounds.head());
     }
 
     LogSummary summary() {
@@ -112,15 +132,14 @@ final class LogState {
         return sequences;
     }
 
-    /** Notes where a certified chain lies. Each of its batches must then go to {@link #append}. */
+    /** Notes where a certified chain lies. Each of its batches must then be appended. */
     void beginChain(HeldBatch[] chain, LockProof certificate, Extent record, int blockBytes) {
-
         if (growing == null || !growing.hasRoomFor(chain)) {
             if (growing != null) {
                 growing.close();
             }
             growing = new GrowingBlock(
-                    new BlockStart(head, skippedTo, summary.history(), summary.lastCheckpointMillis(), sequences),
+                    new BlockStart(head(), skippedTo, summary.history(), summary.lastCheckpointMillis(), sequences),
                     // A block is served whole, so however large the table is, it must fit one range.
                     Math.clamp((long) BLOCK_BYTES_PER_PUBLISHER * sequences.size(), blockBytes, Limits.MAX_RANGE_BYTES),
                     certificate);
@@ -129,20 +148,19 @@ final class LogState {
         growing.add(chain, certificate, record);
     }
 
-    void append(Batch batch, AppNumbers apps) {
+    void appendRecords(BatchNote batch) {
+        summary.addRecords(batch, (_, _) -> {});
+        setHead(batch.head());
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            int row = sequences.add(batch.rowKeyOf(i), batch.sessionOf(i), batch.nextSequenceOf(i));
+            sequences.set(row, LAST_HEIGHT, height);
+        }
+    }
+
+    void appendCheckpoint(Batch batch) {
         summary.add(batch);
-        head = batch.head();
-        height++;
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
-            SliceHeader header = slices.get(i).header();
-            sequences.set(sequences.add(header), LAST_HEIGHT, height);
-            apps.assignIfNew(slices.get(i));
-        }
-        if (batch.checkpoint() != null) {
-            sequences.add(batch);
-            setBounds(bounds().after(batch));
-        }
+        sequences.add(batch);
+        setBounds(bounds().after(batch));
     }
 
     void skipTo(LogStart start) {

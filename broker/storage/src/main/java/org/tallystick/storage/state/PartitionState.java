@@ -3,6 +3,7 @@ package org.tallystick.storage.state;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.ledger.crypto.Digest;
@@ -13,6 +14,8 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.BatchNote;
 
 /** What the journal says about one partition. {@link JournalState}'s lock guards it. */
 final class PartitionState {
@@ -30,10 +33,10 @@ final class PartitionState {
     private long lockView = Long.MIN_VALUE;
     private long lockHeight;
 
-    /** By rising height, and all above the log's head. Mostly there is one, and a new one goes at the end. */
-    private final List<HeldBatch> held = new ArrayList<>(2);
+    /** The highest held batch. All lie above the log's head. Mostly there is one at most, and a new one goes on top. */
+    private @Nullable HeldBatch held;
 
-    PartitionState(PartitionImage image) {
+    PartitionState(PartitionImage image, AppNumbers apps) {
         id = image.partition();
         log = new LogState(image.log());
         view = image.view();
@@ -41,27 +44,54 @@ final class PartitionState {
         prepared = new LastLeaf(image.prepared());
         committed = new LastLeaf(image.committed());
         if (image.lock() != null) {
-            offerLock(image.lock().cut().leaf(), image.lock());
+            Leaf leaf = image.lock().cut().leaf();
+            offerLock(leaf.view(), leaf.height(), image.lock());
         }
-        image.held().forEach(batch -> hold(batch, HeldBatch.NOWHERE));
+        image.held().forEach(batch -> hold(BatchNote.of(batch, apps), HeldBatch.NOWHERE));
     }
 
-    void hold(Batch batch, long position) {
+    void hold(BatchNote batch, long position) {
         if (batch.height() <= log.height()) {
             return;
         }
-        int at = held.size();
-        for (; at > 0 && held.get(at - 1).height() >= batch.height(); at--) {
-            if (held.get(at - 1).batch().hash().equals(batch.hash())) {
-                held.set(at - 1, new HeldBatch(batch, position));
+        HeldBatch above = null;
+        HeldBatch below = held;
+        for (; below != null && below.height() >= batch.height(); below = below.lower) {
+            if (below.note.hash().equals(batch.hash())) {
+                below.position = position;
                 return;
             }
+            above = below;
         }
-        held.add(at, new HeldBatch(batch, position));
+        link(above, new HeldBatch(batch, position, below));
+    }
+
+    /** @param above null for the top */
+    private void link(@Nullable HeldBatch above, @Nullable HeldBatch below) {
+        if (above == null) {
+            held = below;
+        } else {
+            above.lower = below;
+        }
     }
 
     void release(Digest hash) {
-        held.removeIf(other -> other.batch().hash().equals(hash));
+        keepHeld(other -> !other.note.hash().equals(hash));
+    }
+
+    private void keepHeld(Predicate<HeldBatch> stays) {
+        HeldBatch above = null;
+        for (HeldBatch next = held; next != null; next = next.lower) {
+            if (stays.test(next)) {
+                above = next;
+            } else {
+                link(above, next.lower);
+            }
+        }
+    }
+
+    boolean hasLockFromBefore(RecoveryBases recovery) {
+        return lock != null && recovery.number() > LeaderSchedule.recoveryOf(lockView);
     }
 
     /**
@@ -70,7 +100,6 @@ final class PartitionState {
      */
     void yieldLockTo(Leaf leaf, RecoveryBases recovery) {
         if (lock != null
-                && recovery.number() > LeaderSchedule.recoveryOf(lockView)
                 && leaf.height() >= log.height()
                 && !recovery.givesUp(leaf)
                 && recovery.givesUp(lock.cut().leaf())) {
@@ -78,65 +107,70 @@ final class PartitionState {
         }
     }
 
-    void offerLock(Leaf leaf, LockProof proof) {
-        if (leaf.view() != lockView ? leaf.view() > lockView : leaf.height() > lockHeight) {
+    void offerLock(long leafView, long leafHeight, LockProof proof) {
+        if (leafView != lockView ? leafView > lockView : leafHeight > lockHeight) {
             lock = proof;
             wasLockSaved = false;
-            lockView = leaf.view();
-            lockHeight = leaf.height();
+            lockView = leafView;
+            lockHeight = leafHeight;
         }
     }
 
-    /** The held batches from the head up to the leaf's. Null unless there are some, they are all there, and fit one range. */
-    HeldBatch @Nullable [] chainTo(Leaf leaf) {
-        long length = leaf.height() - log.height();
+    /** The held batches from the head up to that one. Null unless there are some, they are all there, and fit one range. */
+    HeldBatch @Nullable [] chainTo(long height, Digest hash) {
+        long length = height - log.height();
         if (length <= 0 || length > Limits.MAX_RANGE_BATCHES) {
             return null;
         }
         var chain = new HeldBatch[(int) length];
-        Digest hash = leaf.batchHash();
         int missing = chain.length;
-        for (int i = held.size() - 1; i >= 0 && missing > 0; i--) {
-            Batch batch = held.get(i).batch();
-            if (batch.height() == log.height() + missing && batch.hash().equals(hash)) {
-                chain[--missing] = held.get(i);
-                hash = batch.header().parent();
+        for (HeldBatch next = held; next != null && missing > 0; next = next.lower) {
+            boolean isWanted = missing == chain.length
+                    ? next.height() == height && next.note.hash().equals(hash)
+                    : chain[missing].isChildOf(next);
+            if (isWanted) {
+                chain[--missing] = next;
             }
         }
-        if (missing > 0) {
+        if (missing > 0 || !log.head().isFollowedBy(chain[0].note.header())) {
             return null;
         }
-        ChainHead head = log.head();
-        for (HeldBatch next : chain) {
-            if (!head.isFollowedBy(next.batch().header())) {
+        for (int i = 1; i < chain.length; i++) {
+            if (!chain[i - 1].note.head().isFollowedBy(chain[i].note.header())) {
                 return null;
             }
-            head = next.batch().head();
         }
         return chain;
     }
 
     /** Drops what is certified or never can be, so that a lying leader cannot park junk above the head. */
     void dropSettled() {
-        if (held.isEmpty() || held.getLast().height() <= log.height()) {
-            held.clear();
+        HeldBatch lowest = null;
+        boolean isOneLine = true;
+        for (HeldBatch next = held; next != null && next.height() > log.height(); next = next.lower) {
+            isOneLine &= lowest == null || lowest.isChildOf(next);
+            lowest = next;
+        }
+        link(lowest, null);
+        if (lowest == null
+                || (isOneLine && lowest.note.header().parent().equals(log.head().hash()))) {
             return;
         }
         var descendants = new HashSet<>(List.of(log.head().hash()));
-        for (HeldBatch next : held) {
-            if (next.height() > log.height()
-                    && descendants.contains(next.batch().header().parent())) {
-                descendants.add(next.batch().hash());
+        for (HeldBatch next : heldByRisingHeight()) {
+            if (descendants.contains(next.note.header().parent())) {
+                descendants.add(next.note.hash());
             }
         }
-        held.removeIf(next -> next.height() <= log.height()
-                || !descendants.contains(next.batch().hash()));
+        keepHeld(next -> descendants.contains(next.note.hash()));
     }
 
     /** @param keptFrom the journal stays as it is from this position on, until the next image has been saved
      * @return it shares this state, so encode it before the lock is let go */
     PartitionImage takeImage(long keptFrom) {
-        held.replaceAll(next -> next.position() < keptFrom ? new HeldBatch(next.batch(), HeldBatch.NOWHERE) : next);
+        for (HeldBatch next = held; next != null; next = next.lower) {
+            next.position = next.position < keptFrom ? HeldBatch.NOWHERE : next.position;
+        }
         if (lock != null && wasLockSaved) {
             // Or an idle partition would keep a whole bundle for ever.
             lock.pack();
@@ -161,7 +195,17 @@ final class PartitionState {
                 isEmpty ? null : log.summary().copy());
     }
 
-    private List<Batch> heldBatches() {
-        return held.stream().map(HeldBatch::batch).toList();
+    List<Batch> heldBatches() {
+        return held == null
+                ? List.of()
+                : heldByRisingHeight().stream().map(next -> next.note.batch()).toList();
+    }
+
+    private List<HeldBatch> heldByRisingHeight() {
+        var all = new ArrayList<HeldBatch>();
+        for (HeldBatch next = held; next != null; next = next.lower) {
+            all.add(next);
+        }
+        return all.reversed();
     }
 }

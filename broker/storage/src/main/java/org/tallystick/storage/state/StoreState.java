@@ -2,17 +2,22 @@ package org.tallystick.storage.state;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
@@ -23,9 +28,12 @@ import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.archive.JournalSpan;
 import org.tallystick.storage.archive.TrimState;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.Tasks;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.JournalFrame;
+import org.tallystick.storage.journal.JournalReplay;
+import org.tallystick.storage.journal.JournalWriter;
 import org.tallystick.storage.journal.Segments;
 
 /**
@@ -36,14 +44,23 @@ public final class StoreState implements TrimState {
     /** A block's certificate, and its entries in a directory and the index. */
     private static final int BLOCK_COST_BYTES = 2048;
 
+    /** A replay keeps a frame on the heap for as long as one of its batches is held, but no longer than for so much journal. */
+    private static final int UNPACKING_DUE_BYTES = 32 * Limits.MIB;
+
     private final JournalState state;
     private final JournalReader records;
-    private final Queue<JournalFrame> queue = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
 
     /** Unlike the queue's length, it counts a frame that is being applied. */
     private final AtomicInteger unapplied = new AtomicInteger();
 
     private final ReentrantLock lock = new ReentrantLock();
+
+    /** Held for an append. It is fair, so that an archive pass gets in between two. */
+    private final ReentrantLock appending = new ReentrantLock(true);
+
+    private @Nullable JournalWriter writer;
+
     private final Object archiving = new Object();
     private final StatePieces.Buffer imageBuffer = new StatePieces.Buffer();
     private volatile long archivePassCostBytes = Integer.MAX_VALUE;
@@ -67,11 +84,49 @@ public final class StoreState implements TrimState {
         saved = image.lastFrame();
     }
 
-    /** The caller bounds the queue, by calling {@link #applyQueued}. */
-    public void add(JournalFrame frame) {
-        unapplied.incrementAndGet();
-        queue.add(frame);
+    /** Applies the frames that follow the state file, and returns their size. */
+    public long replay(JournalReplay journal) throws IOException {
+        long unpackedAtBytes = 0;
+        for (JournalFrame frame = journal.next(); frame != null; frame = journal.next()) {
+            add(frame);
+            applyQueued();
+            if (journalBytes - unpackedAtBytes >= UNPACKING_DUE_BYTES) {
+                state.unpackHeld();
+                unpackedAtBytes = journalBytes;
+            }
+        }
+        state.unpackHeld();
+        return journalBytes;
+    }
+
+    /** Comes after the replay, and before any append or archive pass. */
+    public void goOnWith(JournalWriter next) {
+        writer = next;
+    }
+
+    /** Writes and syncs a frame. The caller bounds the queue, by calling {@link #applyQueued}. */
+    public JournalFrame append(List<JournalRecord> records) throws IOException {
+        appending.lock();
+        try {
+            JournalFrame frame = Objects.requireNonNull(writer).append(records);
+            add(frame);
+            return frame;
+        } finally {
+            appending.unlock();
+        }
+    }
+
+    private void add(JournalFrame frame) {
+        enqueue(() -> {
+            state.apply(frame);
+            journalBytes += frame.header().frameBytes();
+        });
         growthBytes.addAndGet(frame.growthBytes());
+    }
+
+    private void enqueue(Runnable step) {
+        unapplied.incrementAndGet();
+        queue.add(step);
     }
 
     public void applyQueued() {
@@ -82,9 +137,7 @@ public final class StoreState implements TrimState {
         try {
             // No more than were there at the start, or a fast appender would keep a reader here.
             for (int frames = unapplied.get(); frames > 0 && !queue.isEmpty(); frames--) {
-                JournalFrame frame = queue.remove();
-                state.apply(frame);
-                journalBytes += frame.header().frameBytes();
+                queue.remove().run();
                 unapplied.decrementAndGet();
             }
         } finally {
@@ -160,26 +213,14 @@ public final class StoreState implements TrimState {
                 throw new IOException("an earlier archive pass failed, and a failed sync is never retried");
             }
             long coveredGrowthBytes = growthBytes.get();
-            applyQueued();
-            PendingImage image;
-            JournalSpan span;
-            lock.lock();
-            try {
-                if (!evenIfSaved && state.lastFrame().equals(saved)) {
-                    return;
-                }
-                image = state.takeImage(imageBuffer);
-                span = new JournalSpan(
-                        Segments.segmentOf(saved.end()),
-                        Segments.segmentOf(image.lastFrame().position()),
-                        journalBytes);
-                journalBytes = 0;
-            } finally {
-                lock.unlock();
+            Taken taken = takeImage(evenIfSaved).orElse(null);
+            if (taken == null) {
+                return;
             }
+            PendingImage image = taken.image;
             isSaveUnfinished = true;
             List<IncomingBlock> incoming = image.divideBlocks(records, mayLeaveOpen, lock);
-            archive.add(incoming, span);
+            archive.add(incoming, taken.span);
             // A crash here leaves blocks that the next archive pass archives again. The copies agree, and both expire.
             files.save(image);
             isSaveUnfinished = false;
@@ -194,6 +235,36 @@ public final class StoreState implements TrimState {
             stateFileBytes = imageBuffer.sizeBytes() + image.openBytes();
             archivePassCostBytes = stateFileBytes + (long) incoming.size() * BLOCK_COST_BYTES;
         }
+    }
+
+    private record Taken(PendingImage image, JournalSpan span) {}
+
+    /**
+     * A restart reads only the frames after an image, so none of them may refer to a frame before it. The image therefore takes its
+     * place in the queue at the very moment at which the writer forgets the earlier ones.
+     */
+    private Optional<Taken> takeImage(boolean evenIfSaved) throws IOException {
+        var taking = new FutureTask<Optional<Taken>>(() -> {
+            if (!evenIfSaved && state.lastFrame().equals(saved)) {
+                return Optional.empty();
+            }
+            PendingImage image = state.takeImage(imageBuffer);
+            var span = new JournalSpan(
+                    Segments.segmentOf(saved.end()),
+                    Segments.segmentOf(image.lastFrame().position()),
+                    journalBytes);
+            journalBytes = 0;
+            return Optional.of(new Taken(image, span));
+        });
+        appending.lock();
+        try {
+            Objects.requireNonNull(writer).standAlone();
+            enqueue(taking);
+        } finally {
+            appending.unlock();
+        }
+        applyQueued();
+        return Tasks.resultOf(taking);
     }
 
     public RecoveredState recovered() {
@@ -266,6 +337,8 @@ public final class StoreState implements TrimState {
 
     private PartitionState partitionOf(int id) {
         PartitionState known = state.partitions.get(id);
-        return known == null ? new PartitionState(PartitionImage.empty(state.genesis(Math.max(0, id)))) : known;
+        return known == null
+                ? new PartitionState(PartitionImage.empty(state.genesis(Math.max(0, id))), state.apps)
+                : known;
     }
 }

@@ -135,7 +135,7 @@ public final class Records implements Encodable {
     }
 
     /** Returns how many there were. */
-    static int skip(ByteReader in) {
+    public static int skip(ByteReader in) {
         int count = 0;
         for (long end = (long) in.u32() + in.position(); in.position() < end; count++) {
             in.skip(in.u32());

@@ -20,7 +20,7 @@ import org.tallystick.ledger.crypto.Signature;
  */
 public final class Slice implements Encodable {
     /** The partition, both sessions and the first sequence number. */
-    private static final int PLACE_BYTES = 28;
+    public static final int PLACE_BYTES = 28;
 
     private final int partition;
     private final int count;
@@ -174,6 +174,11 @@ public final class Slice implements Encodable {
     /** The {@link RowKey#idHigh} of its publisher. An app can search for IDs that agree in it. */
     public long rowHash() {
         return rowIdHigh;
+    }
+
+    /** See {@link PublisherId#instance}. */
+    public long instance() {
+        return BigEndian.getLong(bytes, authorshipAt - PLACE_BYTES - 2 * Long.BYTES);
     }
 
     /** See {@link PublisherId#expiresAtMillis}. */
