@@ -41,6 +41,9 @@ final class BackgroundWork {
     /** Expired files are kept for reuse if the next archive pass is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
+    /** A restart takes about half a second for so many. */
+    static final int MAX_REPLAYED_SLICES = 400_000;
+
     private static final int JOURNAL_PER_COST = 20;
     private static final int THRIFTY_SECONDS = 10;
 
@@ -64,6 +67,7 @@ final class BackgroundWork {
     private final AtomicLong journalBytes;
     private final AtomicLong journalBytesAtLastCall;
 
+    private volatile long headStartSlices;
     private volatile boolean hasRoom = true;
     private volatile boolean isStopped;
 
@@ -80,14 +84,17 @@ final class BackgroundWork {
         storeState = outcome.memory();
         archive = outcome.archive();
         spareFiles = outcome.spares();
-        // Each member starts at a different fraction of an archive pass. Their journals grow in step, so they would
-        // otherwise
-        // all archive at once, and no quorum could go round the slow one.
+        // Each member starts at a different fraction of an archive pass. Their journals grow in step, so they
+        // would otherwise all archive at once, and no quorum could go round the slow one.
+        headStartSlices = (long) MAX_REPLAYED_SLICES * seat.member() / seat.size();
         long headStartBytes = (long) options.archivePassBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
         journalBytesAtLastCall = new AtomicLong(journalBytes.get());
         lastArchivePass = () -> outcome.memory().lastArchivePass(outcome.archive(), outcome.stateFiles());
-        BackgroundTask.Work archivePass = () -> outcome.memory().archivePass(outcome.archive(), outcome.stateFiles());
+        BackgroundTask.Work archivePass = () -> {
+            headStartSlices = 0;
+            outcome.memory().archivePass(outcome.archive(), outcome.stateFiles());
+        };
         applying = new BackgroundTask("applying", storeState::applyQueued, journalBytes::get, executor, writeFailure);
         applying.onDone(journalBytes.get());
         segments = new BackgroundTask("segments", this::prepareSegment, () -> 0, executor, writeFailure);
@@ -127,6 +134,9 @@ final class BackgroundWork {
         boolean isTight = archive.isDiskTight();
         long dueBytes = isTight && hasRoom ? thriftyDueBytes() : options.archivePassBytes();
         archiving.scheduleIfBehindBy(dueBytes);
+        if (storeState.unsavedSlices() + headStartSlices >= MAX_REPLAYED_SLICES) {
+            archiving.schedule();
+        }
         boolean isUrgent = unsavedShare() >= HURRY_FROM;
         disk.hurry(isUrgent);
         if (isUrgent || (!isTight && archiving.behind() >= dueBytes + options.archivePassBytes() / 4)) {

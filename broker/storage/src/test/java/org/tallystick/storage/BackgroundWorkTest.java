@@ -2,17 +2,37 @@ package org.tallystick.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 
 /** What happens when background work is late, or the disk is slow. */
 class BackgroundWorkTest {
     private final TestStore testStore = new TestStore(1);
     private final BatchSource batchSource = new BatchSource();
+
+    @Test
+    void manyTinySlicesBringAnArchivePassAboutLongBeforeTheirBytesWould() throws IOException {
+        var tiny = new TestStore(1);
+        tiny.options = StoreOptions.DEFAULT;
+        var source = new BatchSource();
+        Batch batch = source.batch(1, Collections.nCopies(4000, 1), new byte[0]);
+        Store store = tiny.run(List.of(source.certified(List.of(batch))));
+
+        for (int slices = 4000; slices < BackgroundWork.MAX_REPLAYED_SLICES; slices += 4000) {
+            store.appendAndSync(List.of(new JournalRecord.Held(batch)));
+            tiny.runBackground();
+        }
+
+        assertThat(tiny.bytesIn("journal-")).isLessThan(StoreOptions.DEFAULT.archivePassBytes() / 4);
+        assertThat(tiny.files("state-")).hasSize(1);
+    }
 
     @Test
     void anAppendIsOneSyncAndNamesNoFileHoweverLateTheBackgroundIs() {

@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -99,6 +101,30 @@ class BundleRecordsTest {
         assertThat(restarted.recovered().hasAmnesia()).isFalse();
         assertThat(restarted.read(20, 0, 1).orElseThrow().last().hash())
                 .isEqualTo(batches.getLast().hash());
+    }
+
+    @Test
+    void aRestartWhoseHelpersDecodeAheadOfTheAppsNumbersFindsTheSame() {
+        testStore.options = StoreOptions.DEFAULT;
+        List<List<JournalRecord>> appends = IntStream.range(0, 60)
+                .mapToObj(i -> batchSource.certified(List.of(batchSource.batch(1, -1 - i / 20, new byte[100_000]))))
+                .toList();
+        Store first = testStore.start();
+        for (List<JournalRecord> records : appends) {
+            first.appendAndSync(records);
+            assertThat(first.height(1)).isPositive();
+        }
+        var helped = new AtomicInteger();
+        Executor atOnce = task -> {
+            helped.incrementAndGet();
+            task.run();
+        };
+
+        Store restarted = Store.open(
+                testStore.disk, testStore.index, SampleRecords.SEAT, testStore.options, atOnce, random, _ -> {});
+
+        assertThat(helped).hasValueGreaterThan(appends.size());
+        ModelStore.of(appends).assertRecovered(restarted.recovered());
     }
 
     private List<Batch> batchesFor(int firstPartition, int count) {

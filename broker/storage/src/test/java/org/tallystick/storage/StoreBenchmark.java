@@ -23,6 +23,7 @@ import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.archive.KeepPolicy;
 import org.tallystick.storage.device.Disk;
 
@@ -44,10 +45,11 @@ public final class StoreBenchmark {
 
     public static void main(String[] args) throws Exception {
         Path folder = Path.of(args[1]);
+        Seat seat = SampleRecords.SEAT;
         long start = System.nanoTime();
         Store store = DataFolder.open(
                 folder,
-                SampleRecords.SEAT,
+                seat,
                 StoreOptions.DEFAULT.with(
                         KeepPolicy.onDisk(Integer.getInteger("disk", KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND))),
                 StoreBenchmark::metered,
@@ -56,8 +58,9 @@ public final class StoreBenchmark {
         store.recovered();
         System.gc();
         System.out.printf(
-                "opened in %.2f s; heap %d MiB%n",
+                "opened in %.2f s with %d MiB to replay; heap %d MiB%n",
                 seconds,
+                store.unsavedBytes() >> 20,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
         if (args[0].equals("write")) {
             Retention retention = args.length > 4

@@ -3,6 +3,7 @@ package org.tallystick.storage.journal;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +14,15 @@ import org.tallystick.storage.device.StorageException;
 import org.tallystick.storage.device.Tasks;
 
 /**
- * The journal's intact frames, in order. Other threads read and check their bodies a little ahead. The caller does whatever they have
- * not begun, and gets the same frames whether they ever run or not.
+ * The journal's intact frames, in order. While the caller applies some, another thread decodes the next, and others read and check
+ * those after them. The caller does whatever they have not begun, and gets the same frames whether they ever run or not.
  */
 public final class JournalReplay {
     private static final long AHEAD_BYTES = 16L * Limits.MIB;
-    /** A smaller frame is not worth waking a thread for. */
-    private static final int SHARED_FRAME_BYTES = 64 * Limits.KIB;
+    private static final long DECODED_BYTES = 2L * Limits.MIB;
+
+    /** Less is not worth waking a thread for. */
+    private static final int SHARED_BYTES = 64 * Limits.KIB;
 
     private record Pending(FrameHeader header, FutureTask<Optional<byte[]>> body) {}
 
@@ -27,6 +30,10 @@ public final class JournalReplay {
     private final JournalScanner scanner;
     private final RecordReader records;
     private final Executor helpers;
+    private Queue<JournalFrame> decoded = new ArrayDeque<>();
+    private @Nullable FutureTask<Queue<JournalFrame>> decoding;
+
+    // These belong to whoever is decoding.
     private final ArrayDeque<Pending> ahead = new ArrayDeque<>();
     private @Nullable FrameHeader lastFound;
     private long aheadBytes;
@@ -41,22 +48,50 @@ public final class JournalReplay {
 
     /** Null after the last. Apply each frame before asking for the next, which may use the numbers that it gives apps. */
     public @Nullable JournalFrame next() throws IOException {
-        readAhead();
-        Pending next = ahead.poll();
-        if (next == null) {
-            return null;
-        }
-        aheadBytes -= next.header.frameBytes();
-        byte[] body = await(next).orElse(null);
-        if (body == null) {
-            lastFound = null;
-            // No read may still be under way when the journal is cut.
-            while (!ahead.isEmpty()) {
-                var _ = await(ahead.remove());
+        if (decoded.isEmpty()) {
+            decoded = decoding == null ? decoded : await(decoding);
+            decoded = decoded.isEmpty() ? decodeSome(true) : decoded;
+            decoding = null;
+            if (aheadBytes >= SHARED_BYTES) {
+                decoding = new FutureTask<>(() -> decodeSome(false));
+                helpers.execute(decoding);
             }
-            return null;
         }
-        return decode(next.header, body);
+        return decoded.poll();
+    }
+
+    /** @param isAllApplied whether the first of them can count on the numbers that earlier frames give apps */
+    private Queue<JournalFrame> decodeSome(boolean isAllApplied) throws IOException {
+        var frames = new ArrayDeque<JournalFrame>();
+        readAhead();
+        for (long bytes = 0; bytes < DECODED_BYTES && !ahead.isEmpty(); ahead.remove()) {
+            FrameHeader header = ahead.element().header;
+            byte[] body = await(ahead.element().body).orElse(null);
+            if (body == null) {
+                stop();
+                break;
+            }
+            try {
+                frames.add(records.readFrame(header, body));
+            } catch (MalformedException e) {
+                if (isAllApplied && frames.isEmpty()) {
+                    throw unreadable(header, e);
+                }
+                break;
+            }
+            bytes += header.frameBytes();
+            aheadBytes -= header.frameBytes();
+        }
+        return frames;
+    }
+
+    /** No read may still be under way when the journal is cut. */
+    private void stop() throws IOException {
+        lastFound = null;
+        aheadBytes = 0;
+        while (!ahead.isEmpty()) {
+            var _ = await(ahead.remove().body);
+        }
     }
 
     private void readAhead() throws IOException {
@@ -67,27 +102,24 @@ public final class JournalReplay {
                 var body = new FutureTask<>(() -> scanner.intactBodyOf(header));
                 ahead.add(new Pending(header, body));
                 aheadBytes += header.frameBytes();
-                if (header.frameBytes() >= SHARED_FRAME_BYTES) {
+                if (header.frameBytes() >= SHARED_BYTES) {
                     helpers.execute(body);
                 }
             }
         }
     }
 
-    private static Optional<byte[]> await(Pending frame) throws IOException {
-        frame.body.run();
-        return Tasks.resultOf(frame.body);
+    private static <T> T await(FutureTask<T> task) throws IOException {
+        task.run();
+        return Tasks.resultOf(task);
     }
 
-    private JournalFrame decode(FrameHeader header, byte[] body) throws IOException {
-        try {
-            return records.readFrame(header, body);
-        } catch (MalformedException e) {
-            // The checksum holds, so the disk is not at fault, and cutting the journal here would destroy good data.
-            throw new StorageException("""
-                    The journal frame at %s is intact, but this release cannot read it: %s.
-                    No data was dropped. Start the release that wrote it, or keep the folder and report this as a bug.\
-                    """.formatted(Segments.describe(disk, header.position()), e.getMessage()), e);
-        }
+    /** The checksum holds, so the disk is not at fault, and cutting the journal here would destroy good data. */
+    private StorageException unreadable(FrameHeader header, MalformedException cause) {
+        return new StorageException(
+                """
+                The journal frame at %s is intact, but this release cannot read it: %s.
+                No data was dropped. Start the release that wrote it, or keep the folder and report this as a bug.\
+                """.formatted(Segments.describe(disk, header.position()), cause.getMessage()), cause);
     }
 }

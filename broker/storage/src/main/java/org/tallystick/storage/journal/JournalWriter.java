@@ -42,6 +42,8 @@ public final class JournalWriter {
     private int offset;
     private long fileBytes;
     private int usualFrameBytes;
+    /** The size of the small frames since the last large one. */
+    private int smallRunBytes;
     /** How much of the present frame has left the buffer. */
     private int writtenBytes;
 
@@ -145,14 +147,18 @@ public final class JournalWriter {
         return encoder.finishFrame(header);
     }
 
-    /** A sync that grows the file also commits the file system's own journal, and takes about twice as long. */
+    /**
+     * A sync that grows the file also commits the file system's own journal, and takes about twice as long. Under load a frame of
+     * proposals is followed by a few small ones of votes, so it makes as much room for them as the last ones took.
+     */
     private void prewriteAfter(int frameBytes) {
+        int smallBytes = sizes.prewriteBytes() / MIN_FRAMES_PER_PREWRITE;
         usualFrameBytes += (frameBytes - usualFrameBytes) / 16;
-        if (offset + frameBytes > fileBytes
-                && usualFrameBytes <= sizes.prewriteBytes() / MIN_FRAMES_PER_PREWRITE
-                && !disk.isStrained()) {
-            buffer.raw(zeros, 0, sizes.prewriteBytes());
+        if (offset + frameBytes > fileBytes && !disk.isStrained()) {
+            int votesBytes = frameBytes > smallBytes ? smallRunBytes : 0;
+            buffer.raw(zeros, 0, usualFrameBytes <= smallBytes ? sizes.prewriteBytes() : votesBytes);
         }
+        smallRunBytes = frameBytes > smallBytes ? 0 : Math.min(smallRunBytes + frameBytes, sizes.prewriteBytes());
     }
 
     /** The rest stays in the buffer. */

@@ -29,7 +29,7 @@ import org.tallystick.storage.device.Disk;
 
 /**
  * Reads what a {@link RecordWriter} wrote: whole frames in their order, or one proof by itself. It remembers the leaves that it has
- * met lately, and fetches any others from the disk. One thread uses it.
+ * met lately, and fetches any others from the disk. One thread at a time uses it.
  */
 public final class RecordReader {
     private final Disk disk;
@@ -51,7 +51,7 @@ public final class RecordReader {
         this.apps = apps;
     }
 
-    /** The body has passed its checksum, and the apps must have the numbers that the frame before left them with. */
+    /** The body has passed its checksum. If it is tried before its apps have their numbers, it throws and may be tried again. */
     JournalFrame readFrame(FrameHeader header, byte[] body) throws IOException {
         begin(body, header.position() + FrameHeader.BYTES);
         frame = new JournalFrame.Builder();
@@ -218,8 +218,7 @@ public final class RecordReader {
     }
 
     private void remember(long position, Leaves leaves) {
-        bundles.put(position, leaves);
-        knownLeaves += leaves.size();
+        knownLeaves += bundles.put(position, leaves) == null ? leaves.size() : 0;
         while (knownLeaves > RecordWriter.MAX_KNOWN_LEAVES && bundles.size() > 1) {
             knownLeaves -= bundles.pollFirstEntry().getValue().size();
         }

@@ -70,6 +70,8 @@ public final class StoreState implements TrimState {
     /** How much larger the batches since the last archive pass are in history than in the journal. */
     private final AtomicLong growthBytes = new AtomicLong();
 
+    private final AtomicLong unsavedSlices = new AtomicLong();
+
     private boolean isSaveUnfinished;
 
     /** Of the frames applied since the last image. */
@@ -122,6 +124,7 @@ public final class StoreState implements TrimState {
             journalBytes += frame.header().frameBytes();
         });
         growthBytes.addAndGet(frame.growthBytes());
+        unsavedSlices.addAndGet(frame.slices());
     }
 
     private void enqueue(Runnable step) {
@@ -173,6 +176,11 @@ public final class StoreState implements TrimState {
         return growthBytes.get() + stateFileBytes;
     }
 
+    /** How many a restart would replay. That, more than their size, decides how long it takes. */
+    public long unsavedSlices() {
+        return unsavedSlices.get();
+    }
+
     /** About what the last archive pass wrote besides batches, or a lot if there has been none. */
     public long archivePassCostBytes() {
         return archivePassCostBytes;
@@ -213,8 +221,11 @@ public final class StoreState implements TrimState {
                 throw new IOException("an earlier archive pass failed, and a failed sync is never retried");
             }
             long coveredGrowthBytes = growthBytes.get();
+            long coveredSlices = unsavedSlices.get();
             Taken taken = takeImage(evenIfSaved).orElse(null);
             if (taken == null) {
+                // The last pass counted before its image, and covered more.
+                unsavedSlices.addAndGet(-coveredSlices);
                 return;
             }
             PendingImage image = taken.image;
@@ -232,6 +243,7 @@ public final class StoreState implements TrimState {
             }
             saved = image.lastFrame();
             growthBytes.addAndGet(-coveredGrowthBytes);
+            unsavedSlices.addAndGet(-coveredSlices);
             stateFileBytes = imageBuffer.sizeBytes() + image.openBytes();
             archivePassCostBytes = stateFileBytes + (long) incoming.size() * BLOCK_COST_BYTES;
         }
