@@ -167,6 +167,7 @@ public final class KeyWatch {
                 then.accept(error);
             }
         };
+        Consumer<Catalog> ifUnconfirmed = takesUnconfirmed ? catalog -> end.accept(null) : null;
         Predicate<GovernanceReader> isOver = reader -> {
             learn(reader);
             return done.isDone() || !isWanted.getAsBoolean() || !keys.lacksKeyOf(record);
@@ -175,13 +176,13 @@ public final class KeyWatch {
                 catalog -> isOver.test(topics.governance),
                 Assurance.QUORUM,
                 deadlineMicros,
-                takesUnconfirmed,
                 (catalog, isConfirmed) -> {
                     if (!isOver.test(topics.governance) && isConfirmed) {
                         confirmedAtMicros = Math.max(confirmedAtMicros, startMicros);
                     }
                     end.accept(null);
                 },
+                ifUnconfirmed,
                 end);
         if (group != GroupTree.ROOT) {
             topics.follower(group)
@@ -189,8 +190,8 @@ public final class KeyWatch {
                             catalog -> isOver.test(topics.follower(group)),
                             Assurance.NONE,
                             deadlineMicros,
-                            takesUnconfirmed,
                             (catalog, isConfirmed) -> end.accept(null),
+                            ifUnconfirmed,
                             end);
         }
     }
