@@ -10,8 +10,8 @@ import java.util.concurrent.FutureTask;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.SharedWork;
 import org.tallystick.storage.device.SpareFiles;
-import org.tallystick.storage.device.Tasks;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 
@@ -61,7 +61,7 @@ final class ArchiveWrite {
         for (FutureTask<HistoryFile> file : files) {
             file.run();
             if (file.isDone()) {
-                var _ = Tasks.resultOf(file);
+                var _ = SharedWork.resultOf(file);
             }
         }
     }
@@ -71,7 +71,7 @@ final class ArchiveWrite {
         work();
         var written = new ArrayList<HistoryFile>();
         for (FutureTask<HistoryFile> file : files) {
-            written.add(Tasks.resultOf(file));
+            written.add(SharedWork.resultOf(file));
         }
         return written;
     }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.SharedWork;
 import org.tallystick.storage.device.StorageException;
-import org.tallystick.storage.device.Tasks;
 
 /**
  * The journal's intact frames, in order. While the caller applies some, another thread decodes the next, and others read and check
@@ -111,7 +111,7 @@ public final class JournalReplay {
 
     private static <T> T await(FutureTask<T> task) throws IOException {
         task.run();
-        return Tasks.resultOf(task);
+        return SharedWork.resultOf(task);
     }
 
     /** The checksum holds, so the disk is not at fault, and cutting the journal here would destroy good data. */

@@ -28,7 +28,7 @@ import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.archive.JournalSpan;
 import org.tallystick.storage.archive.TrimState;
 import org.tallystick.storage.device.Disk;
-import org.tallystick.storage.device.Tasks;
+import org.tallystick.storage.device.SharedWork;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.JournalFrame;
@@ -276,7 +276,7 @@ public final class StoreState implements TrimState {
             appending.unlock();
         }
         applyQueued();
-        return Tasks.resultOf(taking);
+        return SharedWork.resultOf(taking);
     }
 
     public RecoveredState recovered() {

@@ -5,8 +5,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /** Work on the disk that another thread may have taken over. */
-public final class Tasks {
-    private Tasks() {}
+public final class SharedWork {
+    private SharedWork() {}
 
     /** Waits for it, and throws what it threw. */
     public static <T> T resultOf(Future<T> task) throws IOException {
