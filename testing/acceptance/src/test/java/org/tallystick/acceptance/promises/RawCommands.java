@@ -14,6 +14,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.Connection;
@@ -65,7 +66,7 @@ final class RawCommands implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection connection, ByteBuffer frame) {
-        switch (ByteReader.decode(frame, ToClient::read)) {
+        switch (ByteReader.decode(frame, ProofFrame::messagesOf).getFirst()) {
             case ToClient.Logged proof -> logged.complete(proof);
             case ToClient.Refused _ -> connection.loop().schedule(() -> connection.send(request), 100_000);
             default -> {}

@@ -46,6 +46,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.ToClient;
 
 /** Makes up a value of any type from a seed, by calling constructors until they accept their arguments. */
@@ -93,6 +94,7 @@ final class SeededValues {
             case "InclusionProof" -> new InclusionProof(2, 3, List.of(of(Digest.class)));
             case "Logged" ->
                 ToClient.Logged.of(new CertifiedRange(List.of(batchOfSlices()), of(QuorumProof.class)), 0, 1);
+            case "ProofFrame" -> proofFrame();
             case "Slice" -> slice(of(Integer.class));
             case "Batch" -> batch();
             case "Envelope" -> envelope();
@@ -101,6 +103,12 @@ final class SeededValues {
             case "Votes" -> Votes.of(List.of(of(SignedVote.class)));
             default -> plain.isSealed() ? oneKindOf(plain) : construct(plain);
         };
+    }
+
+    private ProofFrame proofFrame() {
+        var range = new CertifiedRange(
+                List.of(batchOfSlices()), of(QuorumProof.class).bare());
+        return new ProofFrame(List.of(new ToClient.Deliver(range), ToClient.Logged.of(range, 0, 1)));
     }
 
     private Object collectionOf(ParameterizedType type) {
