@@ -206,9 +206,8 @@ class LeaderHealthTest {
     void aLeaderWhoseProposalsStallForAMomentKeepsItsPartitions() {
         long[] accused = accusations();
         delay(leader, 150 * MILLISECOND, (_, message) -> message instanceof Proposal);
-        trade(1);
-        leader.reaches = (_, _) -> true;
-        trade(SECOND);
+        timeToPublishIn(idlePartitionsOf(LEADER).getFirst());
+        pass(SECOND);
 
         assertThat(accused[0]).isZero();
         assertThat(home.replica.status().leaderChanges()).isZero();
