@@ -18,6 +18,7 @@ final class BeatDetector {
     private long owesSince = Long.MAX_VALUE;
 
     // One bit for each member.
+    private long doubted;
     private long missed;
     private long missedByAQuorum;
 
@@ -55,13 +56,17 @@ final class BeatDetector {
         // Where more than f peers have lately paused, or are short of CPU or disk, no other leader would do better.
         long usualMicros = Math.max(2 * usual.ofMoreThanF(peer -> peer.gaps.micros()), usual.expectedMicros());
         long allowedMicros = Math.max(Timings.MISSED_MICROS, usualMicros);
-        long before = missed;
+        long before = doubted;
         missed = 0;
+        doubted = 0;
         for (Peer peer : usual.others()) {
-            missed |= overdueMicros(peer, quorumHeardAt) > allowedMicros ? 1L << peer.member : 0;
+            long overdueMicros = overdueMicros(peer, quorumHeardAt);
+            missed |= overdueMicros > allowedMicros ? 1L << peer.member : 0;
+            doubted |= overdueMicros > allowedMicros / 2 ? 1L << peer.member : 0;
         }
-        if (missed != before) {
-            env.effects().missed(missed);
+        // A client pings its member before it leaves, so it is told sooner.
+        if (doubted != before) {
+            env.effects().missed(doubted);
         }
         missedByAQuorum = countReports();
     }
