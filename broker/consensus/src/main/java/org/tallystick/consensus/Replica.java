@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.tallystick.consensus.message.StandingReply;
+import org.tallystick.consensus.message.StandingQuery;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -335,6 +337,8 @@ public final class Replica {
                         chain.proof().leaf().partition(),
                         in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
             case LaneProbe probe -> lanes.onProbe(sender, probe);
+// The node answers these itself.
+case StandingQuery _, StandingReply _ -> {}
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> env.effects().serveHistory(sender, query);
             case EvidenceNotice _ -> evidence.keep(inspected.proven());
@@ -712,7 +716,11 @@ public final class Replica {
         return known == null ? 0 : known.view();
     }
 
-    /** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
+    public Standing standing() {
+return peers.standing();
+}
+
+/** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
     public long heightOwed(int id) {
         Partition partition = partitions.get(id);
         return partition == null ? 0 : partition.heightOwed();

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.governance.PlacementProof;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -145,7 +146,11 @@ final class LogReader {
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {
+    @Nullable PlacementProof placement(String topic, PlacementIndex placements) {
+return history.checkpoint(Catalog.GOVERNANCE_PARTITION).map(latest -> placements.prove(topic, latest)).orElse(null);
+}
+
+ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {
         int partition = query.partition();
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
         if (latest != null && !mayShow(latest.batch())) {

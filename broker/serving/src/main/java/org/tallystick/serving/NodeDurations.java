@@ -56,5 +56,11 @@ public final class NodeDurations {
     /** After this long another member would do better: a read or a repair is given up, a revoked app sent off, or a lying parent asked again. */
     public static final long GIVE_UP_MICROS = 10_000_000;
 
+    /** The least gap between two rounds in which a node collects its peers' signed standings. Clients that ask meanwhile share the next. */
+    public static final long STANDINGS_GAP_MICROS = 10_000;
+
+    /** How long such a round waits for a quorum. Its clients then ask the members themselves. */
+    public static final long STANDINGS_WAIT_MICROS = 1_000_000;
+
     private NodeDurations() {}
 }

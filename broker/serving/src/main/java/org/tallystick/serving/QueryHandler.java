@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.wire.Standing;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -25,6 +26,7 @@ final class QueryHandler {
     private final Session session;
     private final Shard shard;
     private boolean isAwaitingStatus;
+private boolean isAwaitingStandings;
     private int accusations;
 
     QueryHandler(Session session) {
@@ -113,7 +115,30 @@ final class QueryHandler {
         }
     }
 
-    void answer(ToNode.Fetch fetch) {
+    /** A revoked app is left to the governance log, which has the proof of that. */
+void answer(ToNode.PlacementQuery query) {
+if (session.isRevoked()) {
+fail(query.id(), 0, QueryError.FORBIDDEN);
+} else {
+answerFromLog(query.id(), Catalog.GOVERNANCE_PARTITION, () -> false, false,
+(log, _) -> new ToClient.Placed(query.id(), log.placement(query.topic(), shard.placements)));
+}
+}
+
+void answer(ToNode.StandingsQuery query) {
+if (isAwaitingStandings || session.isRevoked() || shard.standing != Standing.CURRENT) {
+fail(query.id(), 0, session.isRevoked() ? QueryError.FORBIDDEN : isAwaitingStandings ? QueryError.BUSY : QueryError.UNAVAILABLE);
+return;
+}
+isAwaitingStandings = true;
+shard.host.gatherStandings(query.nonce(), (path, answers) -> shard.thread.execute(() -> {
+isAwaitingStandings = false;
+session.send(new ToClient.Standings(query.id(), path, answers));
+shard.settle();
+}));
+}
+
+void answer(ToNode.Fetch fetch) {
         long id = fetch.id();
         int partition = fetch.partition();
         QueryError error = errorForFetching(partition);

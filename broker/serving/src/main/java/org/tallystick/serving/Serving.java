@@ -47,6 +47,7 @@ public final class Serving {
     private final int groupId;
     private final Catalog catalog;
     private final Permissions permissions;
+private final PlacementIndex placements = new PlacementIndex();
     private final PartitionHeights heights = new PartitionHeights();
     private final ServingCounters servingCounters = new ServingCounters();
     private final AdmissionController admission;
@@ -86,7 +87,7 @@ public final class Serving {
                     thread,
                     servingCounters,
                     heights.copy(),
-                    permissions,
+                    permissions, placements,
                     memoryQuotas,
                     threads.size())));
         }
@@ -158,7 +159,12 @@ public final class Serving {
         notice(Shard::onRecovery);
     }
 
-    /** See {@link Effects#standingChanged}. */
+    /** The number of the group's last recovery, as clients are told it. */
+public int recovery() {
+return shard(0).recovery.enacted().number();
+}
+
+/** See {@link Effects#standingChanged}. */
     public void standingChanged(Standing changed) {
         standing = changed;
         notice(shard -> shard.onStanding(changed));
@@ -242,7 +248,9 @@ public final class Serving {
     }
 
     private List<Topic> hostedTopics(Batch governance) {
-        List<Topic> hosted = catalog.apply(governance).stream()
+        List<Topic> placed = catalog.apply(governance);
+placed.forEach(topic -> placements.add(catalog.historyOf(topic.firstPartition()).orElseThrow()));
+List<Topic> hosted = placed.stream()
                 .filter(topic -> topic.groups().contains(groupId))
                 .toList();
         permissions.follow(catalog, hosted);

@@ -1,5 +1,10 @@
 package org.tallystick.serving;
 
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.wire.SignedStanding;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -47,7 +52,13 @@ public interface ServingHost {
     /** The same, for a task that is given {@link Replica#heightOwed}. A shard has one unfinished. */
     void withHeightsOwed(Consumer<IntToLongFunction> task);
 
-    /** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */
+    /**
+ * Has the group's members sign their standings over a challenge that covers the nonce. Calls back once, on any thread, with the path
+ * to that challenge and the answers. A connection has one unfinished.
+ */
+void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then);
+
+/** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */
     Map<String, Long> counters();
 
     /** A read found damage. The client has been sent elsewhere; the operator has yet to be told. */

@@ -29,6 +29,7 @@ public final class Shard {
     final ServingCounters servingCounters;
     final History history;
     final Permissions permissions;
+final PlacementIndex placements;
     final MemoryQuotas memoryQuotas;
     final AdmissionController admission;
     final DiskReads promptReads;
@@ -71,10 +72,10 @@ public final class Shard {
             ShardThread thread,
             ServingCounters servingCounters,
             PartitionHeights heights,
-            Permissions permissions,
-            MemoryQuotas memoryQuotas,
+            Permissions permissions, PlacementIndex placements, MemoryQuotas memoryQuotas,
             int shardCount) {
         this.permissions = permissions;
+this.placements = placements;
         this.memoryQuotas = memoryQuotas;
         this.inspector = inspector;
         this.host = host;

@@ -1,5 +1,7 @@
 package org.tallystick.serving;
 
+import java.util.function.BiConsumer;
+import org.tallystick.ledger.wire.SignedStanding;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -410,6 +412,11 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
+public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
+then.accept(MerkleTree.lonePath(), List.of());
+}
+
+@Override
     public Map<String, Long> counters() {
         return Map.of();
     }

@@ -1,5 +1,7 @@
 package org.tallystick.consensus.inspect;
 
+import org.tallystick.consensus.message.StandingReply;
+import org.tallystick.consensus.message.StandingQuery;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.ArrayList;
@@ -171,7 +173,8 @@ public final class Inspector {
             }
             case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
             case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
-            case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
+            case StandingQuery _, StandingReply _ -> {}
+case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
         }
         return result;
     }

@@ -20,8 +20,7 @@ public sealed interface PeerMessage extends Encodable
                 BadSignature,
                 CheckpointsWanted,
                 EvidenceNotice,
-                LeaderVote,
-                LaneProbe {
+                LeaderVote, StandingQuery, StandingReply, LaneProbe {
     default Lane lane() {
         return switch (this) {
             case Envelope _, Heartbeat _ -> Lane.VOTES;
@@ -35,7 +34,7 @@ public sealed interface PeerMessage extends Encodable
                     LockChain _,
                     LockQuery _,
                     NewViews _,
-                    Rejoin _,
+                    Rejoin _, StandingQuery _, StandingReply _,
                     ViewQuery _ -> Lane.VIEWS;
             case HistoryQuery _, HistoryReply _ -> Lane.HISTORY;
         };
@@ -63,7 +62,9 @@ public sealed interface PeerMessage extends Encodable
             case BadSignature.TYPE -> BadSignature.readBody(in);
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
             case LeaderVote.TYPE -> LeaderVote.readBody(in);
-            case LaneProbe.TYPE -> LaneProbe.readBody(in);
+            case StandingQuery.TYPE -> StandingQuery.readBody(in);
+case StandingReply.TYPE -> StandingReply.readBody(in);
+case LaneProbe.TYPE -> LaneProbe.readBody(in);
             case CheckpointsWanted.TYPE -> CheckpointsWanted.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };

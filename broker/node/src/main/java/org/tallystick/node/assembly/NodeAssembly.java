@@ -1,5 +1,12 @@
 package org.tallystick.node.assembly;
 
+import java.util.function.BiConsumer;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.wire.SignedStanding;
+import org.tallystick.consensus.message.StandingReply;
+import org.tallystick.consensus.message.StandingQuery;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -88,7 +95,8 @@ public final class NodeAssembly {
     private final SubmissionQueue submissions;
     private final ReplicaQueue fromParent;
     private final ReplicaQueue queries;
-    private final Serving serving;
+    private final StandingRelay standings;
+private final Serving serving;
     private final Replica replica;
 
     // What the replica last said, for the thread that answers children. They are written in this order, and read in the
@@ -129,12 +137,18 @@ public final class NodeAssembly {
         fromParent = platform.newInbox();
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
-        serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
+        standings = new StandingRelay(seat, settings.keys.signing(), platform, queries, this::report);
+serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
         platform.loadEvidence().forEach(replica::onEvidence);
     }
 
-    private void countChecks(String name, ToDoubleFunction<Inspector> count) {
+    private SignedStanding.Report report(Replica own) {
+return new SignedStanding.Report(own.standing(), serving.recovery(), inspector.roster().epoch(), Math.max(0, platform.dateMillis()),
+settings.seat.ordersGovernance() ? own.heightOwed(Catalog.GOVERNANCE_PARTITION) : Long.MAX_VALUE);
+}
+
+private void countChecks(String name, ToDoubleFunction<Inspector> count) {
         FunctionCounter.builder("signatures." + name, inspector, count).register(meters);
     }
 
@@ -163,6 +177,14 @@ public final class NodeAssembly {
 
     /** Passes on a peer's message that the {@link #inspector} has accepted. Any thread may call this. */
     public void deliver(InspectedMessage inspected, ReplicaQueue sendersInbox) {
+if (inspected.message() instanceof StandingQuery query) {
+standings.onQuery(inspected.sender(), query, sendersInbox);
+return;
+}
+if (inspected.message() instanceof StandingReply reply) {
+standings.onReply(inspected.sender(), reply);
+return;
+}
         if (inspected.message() instanceof HistoryReply reply && reply.purpose() == HistoryQuery.Purpose.REPAIR) {
             sendersInbox.add(replica -> {
                 if (replica.honours(reply, inspected)) {
@@ -380,6 +402,11 @@ public final class NodeAssembly {
         }
 
         @Override
+public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
+standings.gather(nonce, then);
+}
+
+@Override
         public Map<String, Long> counters() {
             return Meters.counters(meters, settings.seat);
         }

@@ -29,8 +29,8 @@ public record Topic(
         boolean isEncrypted,
         String owner,
         Access access,
-        boolean isDeleted) {
-    public Topic {
+        boolean isDeleted) implements TopicLayout {
+public Topic {
         groups = List.copyOf(groups);
     }
 
@@ -48,11 +48,6 @@ public record Topic(
                 + ", for the publishers " + access.publishers() + " and the readers " + access.readers();
     }
 
-    /** The group that hosts the topic's partition {@code index}. */
-    public int groupOf(int index) {
-        return groups.get(Objects.checkIndex(index, partitionCount) % groups.size());
-    }
-
     /** The exchange-wide IDs of those of its partitions that a group hosts. */
     public IntStream partitionsIn(int group) {
         int first = groups.indexOf(group);
@@ -60,11 +55,6 @@ public record Topic(
                 ? IntStream.empty()
                 : IntStream.iterate(first, index -> index < partitionCount, index -> index + groups.size())
                         .map(this::partitionId);
-    }
-
-    /** The exchange-wide ID of the topic's partition {@code index}. */
-    public int partitionId(int index) {
-        return firstPartition + Objects.checkIndex(index, partitionCount);
     }
 
     Topic with(Access changed) {

@@ -1,5 +1,8 @@
 package org.tallystick.ledger.wire;
 
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.governance.PlacementProof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -315,7 +318,23 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
-    static ToClient read(ByteReader in) {
+    /** @param proof null if the node cannot prove the topic, or it is deleted. The governance log then tells */
+record Placed(long id, @Nullable PlacementProof proof) implements Answer {
+@Override
+public void write(ByteWriter out) {
+out.u8(40).i64(id).optional(proof);
+}
+}
+
+/** @param path from the nonce to the challenge that the members have answered */
+record Standings(long id, MerklePath path, List<SignedStanding> answers) implements Answer {
+@Override
+public void write(ByteWriter out) {
+out.u8(41).i64(id).put(path).list(answers);
+}
+}
+
+static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()), in.u32());
             case 2 -> new Logged(SliceProof.read(in), in.list(Limits.MAX_SLICE_RECORDS, Digest::read));
@@ -347,7 +366,9 @@ public sealed interface ToClient extends Encodable {
             case 21 -> new ClockReading(in.i64(), in.u64());
             case 22 -> new Missed(in.u8());
             case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
-            default -> throw new MalformedException("unknown kind of answer");
+            case 40 -> new Placed(in.i64(), in.optional(PlacementProof::read));
+case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));
+default -> throw new MalformedException("unknown kind of answer");
         };
     }
 }

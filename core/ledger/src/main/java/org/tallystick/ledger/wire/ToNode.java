@@ -1,5 +1,7 @@
 package org.tallystick.ledger.wire;
 
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.roster.Names;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -183,7 +185,23 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
-    static ToNode read(ByteReader in) {
+    /** Asks for the proof of one topic's placement. Answered by {@link ToClient.Placed}. */
+record PlacementQuery(long id, String topic) implements ToNode {
+@Override
+public void write(ByteWriter out) {
+out.u8(40).i64(id).string(topic);
+}
+}
+
+/** Asks the node to have its group's members sign their standings over the nonce. Answered by {@link ToClient.Standings}. */
+record StandingsQuery(long id, Digest nonce) implements ToNode {
+@Override
+public void write(ByteWriter out) {
+out.u8(41).i64(id).put(nonce);
+}
+}
+
+static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
             case 2 -> new SequenceQuery(in.i64(), PublisherId.read(in), in.u32());
@@ -203,6 +221,8 @@ public sealed interface ToNode extends Encodable {
             case 21 -> new ClockQuery(in.i64());
             case 22 -> new StandBy(in.u8());
             case 30 -> new RecoveryQuery(in.i64());
+case 40 -> new PlacementQuery(in.i64(), in.string(Names.MAX_LENGTH));
+case 41 -> new StandingsQuery(in.i64(), Digest.read(in));
             default -> throw new MalformedException("unknown kind of client request");
         };
     }

@@ -30,7 +30,7 @@ import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.PublisherId;
 
 /** One publisher's messages. It takes all that it is given: bounding that is up to the caller. */
@@ -50,7 +50,7 @@ public final class PublisherEngine {
     private @Nullable ClientException stoppedBy;
 
     /** Most publishers keep to one topic, and so are spared three look-ups. No earlier message still waits for it. */
-    private @Nullable Topic lastTopic;
+    private @Nullable TopicLayout lastTopic;
 
     private @Nullable Sender lastSender;
     private int lastGroup;
@@ -120,7 +120,7 @@ public final class PublisherEngine {
             assign(lastTopic, message);
             return message.receipt;
         }
-        Topic topic = topics.known(message.topic);
+        TopicLayout topic = topics.known(message.topic);
         if (stoppedBy != null) {
             results.fail(message, stoppedBy);
         } else if (topic == null || topics.isLost(topic) || !mayGoAtOnce(topic)) {
@@ -134,7 +134,7 @@ public final class PublisherEngine {
         return message.receipt;
     }
 
-    private boolean mayGoAtOnce(Topic topic) {
+    private boolean mayGoAtOnce(TopicLayout topic) {
         return !awaitingTopic.containsKey(topic.name())
                 && (!topic.isEncrypted() || topics.keysOf(topic).lease.maySeal());
     }
@@ -191,7 +191,7 @@ public final class PublisherEngine {
                 });
     }
 
-    private void assign(Topic topic, PendingMessage message) {
+    private void assign(TopicLayout topic, PendingMessage message) {
         TopicKeys keys = null;
         if (topic.isEncrypted()) {
             // Every message of a topic passes here before a sender has it, so none leaves unsealed.

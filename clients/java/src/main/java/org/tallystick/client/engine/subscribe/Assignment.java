@@ -4,13 +4,13 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 
 /** One partition that a subscriber reads: its cursor, and the state of its subscription. */
 final class Assignment {
     static final long NO_OFFSET = -1;
 
-    final Topic topic;
+    final TopicLayout topic;
     final Cursor cursor;
     final Fetcher fetcher;
 
@@ -61,7 +61,7 @@ final class Assignment {
     /** The oldest proven batch that the member in use has yet to deliver, if a standby has proved one. */
     Fetcher.@Nullable Debt debt;
 
-    Assignment(Topic topic, Cursor cursor, Fetcher fetcher, Start start) {
+    Assignment(TopicLayout topic, Cursor cursor, Fetcher fetcher, Start start) {
         this.topic = topic;
         this.cursor = cursor;
         this.fetcher = fetcher;

@@ -45,7 +45,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Right;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -68,12 +68,12 @@ public final class SubscriberEngine {
     private final MessageHandler handler;
     private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
-    private final Map<String, Topic> openedTopics = new HashMap<>(2);
+    private final Map<String, TopicLayout> openedTopics = new HashMap<>(2);
     private final Set<TopicPartition> paused = new HashSet<>();
     private final Set<String> topicsBeingConfirmed = new HashSet<>(0);
 
     /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
-    private final Map<String, List<Consumer<Topic>>> awaitingTopic = new HashMap<>();
+    private final Map<String, List<Consumer<TopicLayout>>> awaitingTopic = new HashMap<>();
 
     private final Map<Long, CompletableFuture<Void>> unfinished = new LinkedHashMap<>(2);
     private final ArrayDeque<Item> backlog = new ArrayDeque<>();
@@ -119,7 +119,7 @@ public final class SubscriberEngine {
         return start(partition.topic(), found -> IntStream.of(partition.partition()), start);
     }
 
-    private CompletableFuture<Void> start(String name, Function<Topic, IntStream> indexes, Start start) {
+    private CompletableFuture<Void> start(String name, Function<TopicLayout, IntStream> indexes, Start start) {
         if (isClosed) {
             return CompletableFuture.failedFuture(ClientException.closed());
         }
@@ -146,10 +146,10 @@ public final class SubscriberEngine {
         return result;
     }
 
-    private void withTopic(String name, Consumer<ClientException> onError, Consumer<Topic> action) {
+    private void withTopic(String name, Consumer<ClientException> onError, Consumer<TopicLayout> action) {
         // A seek must end at once what is being read, so a topic that this subscriber has found is not looked up again.
-        Topic opened = openedTopics.get(name);
-        Topic known = opened != null && !topics.isLost(opened) ? opened : topics.knownToBeKept(name);
+        TopicLayout opened = openedTopics.get(name);
+        TopicLayout known = opened != null && !topics.isLost(opened) ? opened : topics.knownToBeKept(name);
         if (known != null && !awaitingTopic.containsKey(name)) {
             action.accept(known);
             return;
@@ -159,23 +159,23 @@ public final class SubscriberEngine {
                 name,
                 Scheduler.NEVER,
                 topic -> {
-                    List<Consumer<Topic>> actions = awaitingTopic.remove(name);
+                    List<Consumer<TopicLayout>> actions = awaitingTopic.remove(name);
                     if (actions != null) {
                         actions.forEach(waiting -> waiting.accept(topic));
                     }
                 },
                 error -> {
                     // Each call has a look-up of its own, and a later one may yet find the topic.
-                    List<Consumer<Topic>> actions = awaitingTopic.get(name);
+                    List<Consumer<TopicLayout>> actions = awaitingTopic.get(name);
                     if (actions != null && actions.remove(action)) {
-                        awaitingTopic.remove(name, List.<Consumer<Topic>>of());
+                        awaitingTopic.remove(name, List.<Consumer<TopicLayout>>of());
                         onError.accept(error);
                     }
                 });
     }
 
     private CompletableFuture<Void> open(
-            Topic topic, int index, Start start, BiConsumer<RecoveryCheck, Assignment> begin) {
+            TopicLayout topic, int index, Start start, BiConsumer<RecoveryCheck, Assignment> begin) {
         if (index >= topic.partitionCount()) {
             throw TopicDirectory.noSuchPartition(topic, index);
         }
@@ -350,7 +350,7 @@ public final class SubscriberEngine {
     }
 
     public void unsubscribe(TopicPartition partition) {
-        List<Consumer<Topic>> earlier = awaitingTopic.get(partition.topic());
+        List<Consumer<TopicLayout>> earlier = awaitingTopic.get(partition.topic());
         if (earlier != null) {
             earlier.add(topic -> retire(partition));
         }

@@ -14,7 +14,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
@@ -35,8 +35,8 @@ public final class TrustedRoster {
     private final ProofCache proofs;
     private final UnaryOperator<Roster> latest;
     private final Consumer<Roster> onGroupsAdded;
-    private final NavigableMap<Integer, Topic> topicsByFirstPartition = new TreeMap<>();
-    private final NavigableMap<Integer, Topic> unconfirmedTopics = new TreeMap<>();
+    private final NavigableMap<Integer, TopicLayout> topicsByFirstPartition = new TreeMap<>();
+    private final NavigableMap<Integer, TopicLayout> unconfirmedTopics = new TreeMap<>();
     private final Map<Integer, RecoveryBases> recoveryByGroup = new HashMap<>(0);
     private Roster roster;
     private Verifier verifier;
@@ -94,12 +94,12 @@ public final class TrustedRoster {
     }
 
     /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
-    public void learnHosts(Topic topic) {
+    public void learnHosts(TopicLayout topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
-    public void learnUnconfirmedHosts(Topic topic) {
+    public void learnUnconfirmedHosts(TopicLayout topic) {
         unconfirmedTopics.put(topic.firstPartition(), topic);
     }
 
@@ -117,12 +117,12 @@ public final class TrustedRoster {
         return confirmed >= 0 ? confirmed : hostAmong(unconfirmedTopics, partition);
     }
 
-    private static int hostAmong(NavigableMap<Integer, Topic> topics, int partition) {
-        Map.Entry<Integer, Topic> nearest = topics.floorEntry(partition);
+    private static int hostAmong(NavigableMap<Integer, TopicLayout> topics, int partition) {
+        Map.Entry<Integer, TopicLayout> nearest = topics.floorEntry(partition);
         if (nearest == null) {
             return -1;
         }
-        Topic topic = nearest.getValue();
+        TopicLayout topic = nearest.getValue();
         int index = partition - topic.firstPartition();
         return index < topic.partitionCount() ? topic.groupOf(index) : -1;
     }
