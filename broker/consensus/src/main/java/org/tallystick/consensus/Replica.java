@@ -1,7 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.consensus.message.StandingReply;
-import org.tallystick.consensus.message.StandingQuery;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -85,6 +83,8 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.StandingQuery;
+import org.tallystick.consensus.message.StandingReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -337,8 +337,8 @@ public final class Replica {
                         chain.proof().leaf().partition(),
                         in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
             case LaneProbe probe -> lanes.onProbe(sender, probe);
-// The node answers these itself.
-case StandingQuery _, StandingReply _ -> {}
+            // The node answers these itself.
+            case StandingQuery _, StandingReply _ -> {}
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> env.effects().serveHistory(sender, query);
             case EvidenceNotice _ -> evidence.keep(inspected.proven());
@@ -717,10 +717,10 @@ case StandingQuery _, StandingReply _ -> {}
     }
 
     public Standing standing() {
-return peers.standing();
-}
+        return peers.standing();
+    }
 
-/** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
+    /** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
     public long heightOwed(int id) {
         Partition partition = partitions.get(id);
         return partition == null ? 0 : partition.heightOwed();

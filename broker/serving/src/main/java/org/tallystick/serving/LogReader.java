@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.governance.PlacementProof;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceTable;
@@ -146,11 +146,14 @@ final class LogReader {
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    @Nullable PlacementProof placement(String topic, PlacementIndex placements) {
-return history.checkpoint(Catalog.GOVERNANCE_PARTITION).map(latest -> placements.prove(topic, latest)).orElse(null);
-}
+    @Nullable
+    PlacementProof placement(String topic, PlacementIndex placements) {
+        return history.checkpoint(Catalog.GOVERNANCE_PARTITION)
+                .map(latest -> placements.prove(topic, latest))
+                .orElse(null);
+    }
 
-ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {
+    ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {
         int partition = query.partition();
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
         if (latest != null && !mayShow(latest.batch())) {

@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.wire.Standing;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -15,6 +14,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -26,7 +26,7 @@ final class QueryHandler {
     private final Session session;
     private final Shard shard;
     private boolean isAwaitingStatus;
-private boolean isAwaitingStandings;
+    private boolean isAwaitingStandings;
     private int accusations;
 
     QueryHandler(Session session) {
@@ -116,29 +116,40 @@ private boolean isAwaitingStandings;
     }
 
     /** A revoked app is left to the governance log, which has the proof of that. */
-void answer(ToNode.PlacementQuery query) {
-if (session.isRevoked()) {
-fail(query.id(), 0, QueryError.FORBIDDEN);
-} else {
-answerFromLog(query.id(), Catalog.GOVERNANCE_PARTITION, () -> false, false,
-(log, _) -> new ToClient.Placed(query.id(), log.placement(query.topic(), shard.placements)));
-}
-}
+    void answer(ToNode.PlacementQuery query) {
+        if (session.isRevoked()) {
+            fail(query.id(), 0, QueryError.FORBIDDEN);
+        } else {
+            answerFromLog(
+                    query.id(),
+                    Catalog.GOVERNANCE_PARTITION,
+                    () -> false,
+                    false,
+                    (log, _) -> new ToClient.Placed(query.id(), log.placement(query.topic(), shard.placements)));
+        }
+    }
 
-void answer(ToNode.StandingsQuery query) {
-if (isAwaitingStandings || session.isRevoked() || shard.standing != Standing.CURRENT) {
-fail(query.id(), 0, session.isRevoked() ? QueryError.FORBIDDEN : isAwaitingStandings ? QueryError.BUSY : QueryError.UNAVAILABLE);
-return;
-}
-isAwaitingStandings = true;
-shard.host.gatherStandings(query.nonce(), (path, answers) -> shard.thread.execute(() -> {
-isAwaitingStandings = false;
-session.send(new ToClient.Standings(query.id(), path, answers));
-shard.settle();
-}));
-}
+    void answer(ToNode.StandingsQuery query) {
+        if (isAwaitingStandings || session.isRevoked() || shard.standing != Standing.CURRENT) {
+            fail(
+                    query.id(),
+                    0,
+                    session.isRevoked()
+                            ? QueryError.FORBIDDEN
+                            : isAwaitingStandings ? QueryError.BUSY : QueryError.UNAVAILABLE);
+            return;
+        }
+        isAwaitingStandings = true;
+        shard.host.gatherStandings(
+                query.nonce(),
+                (path, answers) -> shard.thread.execute(() -> {
+                    isAwaitingStandings = false;
+                    session.send(new ToClient.Standings(query.id(), path, answers));
+                    shard.settle();
+                }));
+    }
 
-void answer(ToNode.Fetch fetch) {
+    void answer(ToNode.Fetch fetch) {
         long id = fetch.id();
         int partition = fetch.partition();
         QueryError error = errorForFetching(partition);

@@ -47,7 +47,7 @@ public final class Serving {
     private final int groupId;
     private final Catalog catalog;
     private final Permissions permissions;
-private final PlacementIndex placements = new PlacementIndex();
+    private final PlacementIndex placements = new PlacementIndex();
     private final PartitionHeights heights = new PartitionHeights();
     private final ServingCounters servingCounters = new ServingCounters();
     private final AdmissionController admission;
@@ -87,7 +87,8 @@ private final PlacementIndex placements = new PlacementIndex();
                     thread,
                     servingCounters,
                     heights.copy(),
-                    permissions, placements,
+                    permissions,
+                    placements,
                     memoryQuotas,
                     threads.size())));
         }
@@ -160,11 +161,11 @@ private final PlacementIndex placements = new PlacementIndex();
     }
 
     /** The number of the group's last recovery, as clients are told it. */
-public int recovery() {
-return shard(0).recovery.enacted().number();
-}
+    public int recovery() {
+        return shard(0).recovery.enacted().number();
+    }
 
-/** See {@link Effects#standingChanged}. */
+    /** See {@link Effects#standingChanged}. */
     public void standingChanged(Standing changed) {
         standing = changed;
         notice(shard -> shard.onStanding(changed));
@@ -249,8 +250,9 @@ return shard(0).recovery.enacted().number();
 
     private List<Topic> hostedTopics(Batch governance) {
         List<Topic> placed = catalog.apply(governance);
-placed.forEach(topic -> placements.add(catalog.historyOf(topic.firstPartition()).orElseThrow()));
-List<Topic> hosted = placed.stream()
+        placed.forEach(topic ->
+                placements.add(catalog.historyOf(topic.firstPartition()).orElseThrow()));
+        List<Topic> hosted = placed.stream()
                 .filter(topic -> topic.groups().contains(groupId))
                 .toList();
         permissions.follow(catalog, hosted);

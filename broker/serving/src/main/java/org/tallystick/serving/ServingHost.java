@@ -1,16 +1,16 @@
 package org.tallystick.serving;
 
 import java.util.List;
-import java.util.function.BiConsumer;
-import org.tallystick.ledger.crypto.MerklePath;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.wire.SignedStanding;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.wire.SignedStanding;
 
 /** What serving needs from its node. Every method may be called from any of its threads, and none may block. */
 public interface ServingHost {
@@ -53,12 +53,12 @@ public interface ServingHost {
     void withHeightsOwed(Consumer<IntToLongFunction> task);
 
     /**
- * Has the group's members sign their standings over a challenge that covers the nonce. Calls back once, on any thread, with the path
- * to that challenge and the answers. A connection has one unfinished.
- */
-void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then);
+     * Has the group's members sign their standings over a challenge that covers the nonce. Calls back once, on any thread, with the path
+     * to that challenge and the answers. A connection has one unfinished.
+     */
+    void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then);
 
-/** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */
+    /** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */
     Map<String, Long> counters();
 
     /** A read found damage. The client has been sent elsewhere; the operator has yet to be told. */

@@ -29,7 +29,7 @@ public final class Shard {
     final ServingCounters servingCounters;
     final History history;
     final Permissions permissions;
-final PlacementIndex placements;
+    final PlacementIndex placements;
     final MemoryQuotas memoryQuotas;
     final AdmissionController admission;
     final DiskReads promptReads;
@@ -72,10 +72,12 @@ final PlacementIndex placements;
             ShardThread thread,
             ServingCounters servingCounters,
             PartitionHeights heights,
-            Permissions permissions, PlacementIndex placements, MemoryQuotas memoryQuotas,
+            Permissions permissions,
+            PlacementIndex placements,
+            MemoryQuotas memoryQuotas,
             int shardCount) {
         this.permissions = permissions;
-this.placements = placements;
+        this.placements = placements;
         this.memoryQuotas = memoryQuotas;
         this.inspector = inspector;
         this.host = host;

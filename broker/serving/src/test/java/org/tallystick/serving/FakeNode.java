@@ -1,7 +1,5 @@
 package org.tallystick.serving;
 
-import java.util.function.BiConsumer;
-import org.tallystick.ledger.wire.SignedStanding;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
@@ -69,6 +68,7 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
 
 /**
@@ -412,11 +412,11 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
-then.accept(MerkleTree.lonePath(), List.of());
-}
+    public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
+        then.accept(MerkleTree.lonePath(), List.of());
+    }
 
-@Override
+    @Override
     public Map<String, Long> counters() {
         return Map.of();
     }

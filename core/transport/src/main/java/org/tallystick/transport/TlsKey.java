@@ -1,6 +1,7 @@
 package org.tallystick.transport;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -16,10 +17,11 @@ import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.BERTags;
 import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.ContentSigner;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.transport.TransportException.Reason;
@@ -45,7 +47,7 @@ final class TlsKey {
         return KEYS.getPrivate();
     }
 
-    /** The name, dates and self-signature are there because X.509 demands them. Only the key and the claim count. */
+    /** The name, dates and signature are there because X.509 demands them. Only the key and the claim count. */
     static X509Certificate certify(Encodable claim) {
         try {
             var builder = new JcaX509v3CertificateBuilder(
@@ -56,9 +58,8 @@ final class TlsKey {
                     NAME,
                     publicKey());
             builder.addExtension(new ASN1ObjectIdentifier(CLAIM_OID), false, new DEROctetString(claim.encode()));
-            return new JcaX509CertificateConverter()
-                    .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(privateKey())));
-        } catch (IOException | OperatorCreationException | GeneralSecurityException e) {
+            return new JcaX509CertificateConverter().getCertificate(builder.build(new NoSignature()));
+        } catch (IOException | GeneralSecurityException e) {
             throw new IllegalStateException("Cannot make a TLS certificate", e);
         }
     }
@@ -78,6 +79,24 @@ final class TlsKey {
             throw new TransportException(Reason.MALFORMED, "the certificate's identity cannot be read", e);
         }
         return claim;
+    }
+
+    /** Nobody checks a self-signature, and making one would double what a client's first connection costs it. */
+    private static final class NoSignature implements ContentSigner {
+        @Override
+        public AlgorithmIdentifier getAlgorithmIdentifier() {
+            return new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256);
+        }
+
+        @Override
+        public OutputStream getOutputStream() {
+            return OutputStream.nullOutputStream();
+        }
+
+        @Override
+        public byte[] getSignature() {
+            return new byte[1];
+        }
     }
 
     private static KeyPair generate() {

@@ -1,7 +1,5 @@
 package org.tallystick.consensus.inspect;
 
-import org.tallystick.consensus.message.StandingReply;
-import org.tallystick.consensus.message.StandingQuery;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.ArrayList;
@@ -31,6 +29,8 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.StandingQuery;
+import org.tallystick.consensus.message.StandingReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.crypto.AgreementSecret;
@@ -174,7 +174,7 @@ public final class Inspector {
             case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
             case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
             case StandingQuery _, StandingReply _ -> {}
-case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
+            case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
         }
         return result;
     }

@@ -20,7 +20,10 @@ public sealed interface PeerMessage extends Encodable
                 BadSignature,
                 CheckpointsWanted,
                 EvidenceNotice,
-                LeaderVote, StandingQuery, StandingReply, LaneProbe {
+                LeaderVote,
+                StandingQuery,
+                StandingReply,
+                LaneProbe {
     default Lane lane() {
         return switch (this) {
             case Envelope _, Heartbeat _ -> Lane.VOTES;
@@ -34,7 +37,9 @@ public sealed interface PeerMessage extends Encodable
                     LockChain _,
                     LockQuery _,
                     NewViews _,
-                    Rejoin _, StandingQuery _, StandingReply _,
+                    Rejoin _,
+                    StandingQuery _,
+                    StandingReply _,
                     ViewQuery _ -> Lane.VIEWS;
             case HistoryQuery _, HistoryReply _ -> Lane.HISTORY;
         };
@@ -63,8 +68,8 @@ public sealed interface PeerMessage extends Encodable
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
             case LeaderVote.TYPE -> LeaderVote.readBody(in);
             case StandingQuery.TYPE -> StandingQuery.readBody(in);
-case StandingReply.TYPE -> StandingReply.readBody(in);
-case LaneProbe.TYPE -> LaneProbe.readBody(in);
+            case StandingReply.TYPE -> StandingReply.readBody(in);
+            case LaneProbe.TYPE -> LaneProbe.readBody(in);
             case CheckpointsWanted.TYPE -> CheckpointsWanted.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };

@@ -1,18 +1,12 @@
 package org.tallystick.node.assembly;
 
-import java.util.function.BiConsumer;
-import org.tallystick.ledger.crypto.MerklePath;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.wire.SignedStanding;
-import org.tallystick.consensus.message.StandingReply;
-import org.tallystick.consensus.message.StandingQuery;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -35,15 +29,21 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.StandingQuery;
+import org.tallystick.consensus.message.StandingReply;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.stages.Sampler;
 import org.tallystick.node.stages.SliceTracer;
@@ -96,7 +96,7 @@ public final class NodeAssembly {
     private final ReplicaQueue fromParent;
     private final ReplicaQueue queries;
     private final StandingRelay standings;
-private final Serving serving;
+    private final Serving serving;
     private final Replica replica;
 
     // What the replica last said, for the thread that answers children. They are written in this order, and read in the
@@ -138,17 +138,21 @@ private final Serving serving;
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
         standings = new StandingRelay(seat, settings.keys.signing(), platform, queries, this::report);
-serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
+        serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
         platform.loadEvidence().forEach(replica::onEvidence);
     }
 
     private SignedStanding.Report report(Replica own) {
-return new SignedStanding.Report(own.standing(), serving.recovery(), inspector.roster().epoch(), Math.max(0, platform.dateMillis()),
-settings.seat.ordersGovernance() ? own.heightOwed(Catalog.GOVERNANCE_PARTITION) : Long.MAX_VALUE);
-}
+        return new SignedStanding.Report(
+                own.standing(),
+                serving.recovery(),
+                inspector.roster().epoch(),
+                Math.max(0, platform.dateMillis()),
+                settings.seat.ordersGovernance() ? own.heightOwed(Catalog.GOVERNANCE_PARTITION) : Long.MAX_VALUE);
+    }
 
-private void countChecks(String name, ToDoubleFunction<Inspector> count) {
+    private void countChecks(String name, ToDoubleFunction<Inspector> count) {
         FunctionCounter.builder("signatures." + name, inspector, count).register(meters);
     }
 
@@ -177,14 +181,14 @@ private void countChecks(String name, ToDoubleFunction<Inspector> count) {
 
     /** Passes on a peer's message that the {@link #inspector} has accepted. Any thread may call this. */
     public void deliver(InspectedMessage inspected, ReplicaQueue sendersInbox) {
-if (inspected.message() instanceof StandingQuery query) {
-standings.onQuery(inspected.sender(), query, sendersInbox);
-return;
-}
-if (inspected.message() instanceof StandingReply reply) {
-standings.onReply(inspected.sender(), reply);
-return;
-}
+        if (inspected.message() instanceof StandingQuery query) {
+            standings.onQuery(inspected.sender(), query, sendersInbox);
+            return;
+        }
+        if (inspected.message() instanceof StandingReply reply) {
+            standings.onReply(inspected.sender(), reply);
+            return;
+        }
         if (inspected.message() instanceof HistoryReply reply && reply.purpose() == HistoryQuery.Purpose.REPAIR) {
             sendersInbox.add(replica -> {
                 if (replica.honours(reply, inspected)) {
@@ -402,11 +406,11 @@ return;
         }
 
         @Override
-public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
-standings.gather(nonce, then);
-}
+        public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
+            standings.gather(nonce, then);
+        }
 
-@Override
+        @Override
         public Map<String, Long> counters() {
             return Meters.counters(meters, settings.seat);
         }

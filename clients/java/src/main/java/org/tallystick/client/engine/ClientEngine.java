@@ -39,6 +39,7 @@ import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
@@ -80,7 +81,7 @@ public final class ClientEngine {
         this.onlyMember = members.isHomeOnly() ? members.home() : null;
         this.trusted = new TrustedRoster(
                 identity.roster(), members, options.proofsOrNew(), network::latest, network::rosterGrew);
-        this.routes = new Routes(scheduler, trusted, network, options, identity.credential());
+        this.routes = new Routes(scheduler, trusted, network, options, identity);
         this.topics = new TopicDirectory(scheduler, trusted, app, routes, new KeyHolder(identity));
         this.signer = new SliceSigner(identity, trusted);
         this.forks = new ForkReporter(scheduler, trusted, options.listener());
@@ -170,18 +171,18 @@ public final class ClientEngine {
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
-        topics.findKept(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
+        topics.describe(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
         return result;
     }
 
     /** Like {@link #topic}, but asks no quorum whether a recovery has lost it. Such a topic takes no message. */
     public CompletableFuture<Void> prepareToPublish(String name) {
-        var result = new CompletableFuture<Topic>();
+        var result = new CompletableFuture<TopicLayout>();
         topics.find(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
         return result.thenRun(() -> {});
     }
 
-    private void onFound(Topic topic, CompletableFuture<Topic> result) {
+    private <T extends TopicLayout> void onFound(T topic, CompletableFuture<T> result) {
         // Seven key agreements, which would otherwise fall to the first message.
         topic.groups().forEach(signer::tagKeys);
         result.complete(topic);

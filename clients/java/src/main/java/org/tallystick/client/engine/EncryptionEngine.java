@@ -163,7 +163,7 @@ public final class EncryptionEngine {
 
     private CompletableFuture<Topic> find(String name) {
         var result = new CompletableFuture<Topic>();
-        topics.findKept(name, routes.requestDeadline(), result::complete, result::completeExceptionally);
+        topics.describe(name, routes.requestDeadline(), result::complete, result::completeExceptionally);
         return result;
     }
 

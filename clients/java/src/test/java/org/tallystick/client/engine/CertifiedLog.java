@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Identity;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -27,6 +28,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
@@ -44,6 +46,7 @@ import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
@@ -61,6 +64,7 @@ import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.ToClient;
 
 /** The exchange's true log. It certifies at once whatever the sequence rule lets in, with real keys. */
@@ -119,6 +123,28 @@ public final class CertifiedLog {
         signersRoster = latest;
         newKeys.forEach(nodeKeys::set);
         ranges.values().forEach(log -> log.replaceAll(range -> certify(range.first(), 5)));
+    }
+
+    public SignedStanding sign(int member, Digest challenge, SignedStanding.Report report) {
+        return SignedStanding.sign(
+                roster.exchange(), 0, member, nodeKeys.get(member).signing(), challenge, report);
+    }
+
+    /** As of the governance log's batch at that height, which must be the checkpoint that places the topic or a later one. */
+    @Nullable
+    PlacementProof provePlacement(String topic, int height) {
+        var replayed = new Catalog(roster);
+        try {
+            for (CertifiedRange range : of(Catalog.GOVERNANCE_PARTITION).subList(0, height)) {
+                replayed.apply(range.first());
+                replayed.placements().learn(range);
+            }
+        } catch (InvalidProofException e) {
+            throw new IllegalStateException(e);
+        }
+        return replayed.topic(topic)
+                .flatMap(found -> replayed.placements().prove(found.firstPartition()))
+                .orElse(null);
     }
 
     /** The command that adds a second group, signed by every member. */

@@ -13,6 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
@@ -24,6 +26,7 @@ import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -42,6 +45,10 @@ public final class ScriptedNode {
     public Filter<ToClient> says = message -> message;
     public Function<Slice, @Nullable ToClient> answersInstead = slice -> null;
     public boolean isDown;
+
+    /** As behind a firewall, which its peers get through. */
+    public boolean refusesClients;
+
     public boolean hasRecoverySignatures = true;
     public boolean isFrozen;
     public int connectionsAccepted;
@@ -70,6 +77,18 @@ public final class ScriptedNode {
     public void becomes(Standing next) {
         standing = next;
         sessions.forEach(session -> session.say(new ToClient.StandingIs(next, log.recovery())));
+    }
+
+    public SignedStanding sign(Digest challenge) {
+        return log.sign(
+                exchange.nodes.indexOf(this),
+                challenge,
+                new SignedStanding.Report(
+                        standing,
+                        log.recovery(),
+                        exchange.latestRoster.epoch(),
+                        exchange.wallMillis(),
+                        heightOf(Catalog.GOVERNANCE_PARTITION)));
     }
 
     public void misses(int member) {
@@ -106,7 +125,7 @@ public final class ScriptedNode {
 
     Network.Connection accept(Consumer<Consumer<Network.Receiver>> toClient) {
         var session = new Session(toClient);
-        if (isDown) {
+        if (isDown || refusesClients) {
             connectionsRefused++;
             toClient.accept(receiver -> receiver.onRefused("connection refused"));
         } else {
@@ -206,6 +225,20 @@ public final class ScriptedNode {
                 creditBytes += credit.bytes();
             } else if (request instanceof ToNode.Ping ping) {
                 say(new ToClient.Pong(ping.id()));
+            } else if (request instanceof ToNode.PlacementQuery query) {
+                say(new ToClient.Placed(
+                        query.id(),
+                        exchange.offersShortcuts
+                                ? log.provePlacement(query.topic(), heightOf(Catalog.GOVERNANCE_PARTITION))
+                                : null));
+            } else if (request instanceof ToNode.StandingsQuery query) {
+                say(new ToClient.Standings(
+                        query.id(),
+                        MerkleTree.lonePath(),
+                        exchange.nodes.stream()
+                                .filter(peer -> exchange.offersShortcuts && !peer.isDown && !peer.isFrozen)
+                                .map(peer -> peer.sign(MerkleTree.leafHash(query.nonce())))
+                                .toList()));
             } else if (request instanceof ToNode.ClockQuery query) {
                 say(new ToClient.ClockReading(query.id(), exchange.wallMillis()));
             } else if (request instanceof ToNode.HeadQuery query) {

@@ -26,10 +26,10 @@ public enum SignaturePurpose {
     /** An owner's word on who reads its encrypted topic. */
     KEY_GRANT("key-grant"),
     /** A node's word on its own state, in answer to clients' nonces. */
-STANDING("standing"),
-/** Never sent. An app signs to draw a nonce that nobody else can foresee. */
-NONCE("nonce"),
-/** A node's or app's word that a TLS key is its own. */
+    STANDING("standing"),
+    /** Never sent. An app signs to draw a nonce that nobody else can foresee. */
+    NONCE("nonce"),
+    /** A node's or app's word that a TLS key is its own. */
     TLS_KEY("tls-key");
 
     /** Room for the longest usual body, which is an envelope's. */

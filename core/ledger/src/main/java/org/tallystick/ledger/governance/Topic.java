@@ -1,7 +1,6 @@
 package org.tallystick.ledger.governance;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.log.Retention;
 
@@ -29,8 +28,9 @@ public record Topic(
         boolean isEncrypted,
         String owner,
         Access access,
-        boolean isDeleted) implements TopicLayout {
-public Topic {
+        boolean isDeleted)
+        implements TopicLayout {
+    public Topic {
         groups = List.copyOf(groups);
     }
 

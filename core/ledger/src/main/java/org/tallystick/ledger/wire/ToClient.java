@@ -1,8 +1,5 @@
 package org.tallystick.ledger.wire;
 
-import org.tallystick.ledger.roster.Group;
-import org.tallystick.ledger.crypto.MerklePath;
-import org.tallystick.ledger.governance.PlacementProof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -11,7 +8,9 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
@@ -23,6 +22,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.Group;
 
 /**
  * What a node sends a client, one to a frame of at most {@link Limits#MAX_FRAME_BYTES}. Decoding proves nothing: a proof
@@ -319,22 +319,22 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** @param proof null if the node cannot prove the topic, or it is deleted. The governance log then tells */
-record Placed(long id, @Nullable PlacementProof proof) implements Answer {
-@Override
-public void write(ByteWriter out) {
-out.u8(40).i64(id).optional(proof);
-}
-}
+    record Placed(long id, @Nullable PlacementProof proof) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(40).i64(id).optional(proof);
+        }
+    }
 
-/** @param path from the nonce to the challenge that the members have answered */
-record Standings(long id, MerklePath path, List<SignedStanding> answers) implements Answer {
-@Override
-public void write(ByteWriter out) {
-out.u8(41).i64(id).put(path).list(answers);
-}
-}
+    /** @param path from the nonce to the challenge that the members have answered */
+    record Standings(long id, MerklePath path, List<SignedStanding> answers) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(41).i64(id).put(path).list(answers);
+        }
+    }
 
-static ToClient read(ByteReader in) {
+    static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()), in.u32());
             case 2 -> new Logged(SliceProof.read(in), in.list(Limits.MAX_SLICE_RECORDS, Digest::read));
@@ -367,8 +367,8 @@ static ToClient read(ByteReader in) {
             case 22 -> new Missed(in.u8());
             case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
             case 40 -> new Placed(in.i64(), in.optional(PlacementProof::read));
-case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));
-default -> throw new MalformedException("unknown kind of answer");
+            case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));
+            default -> throw new MalformedException("unknown kind of answer");
         };
     }
 }

@@ -1,16 +1,16 @@
 package org.tallystick.ledger.wire;
 
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.roster.Names;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.Names;
 
 /** What a client sends a node, one to a frame. docs/reference/client-protocol.md has the rules. */
 public sealed interface ToNode extends Encodable {
@@ -186,22 +186,22 @@ public sealed interface ToNode extends Encodable {
     }
 
     /** Asks for the proof of one topic's placement. Answered by {@link ToClient.Placed}. */
-record PlacementQuery(long id, String topic) implements ToNode {
-@Override
-public void write(ByteWriter out) {
-out.u8(40).i64(id).string(topic);
-}
-}
+    record PlacementQuery(long id, String topic) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(40).i64(id).string(topic);
+        }
+    }
 
-/** Asks the node to have its group's members sign their standings over the nonce. Answered by {@link ToClient.Standings}. */
-record StandingsQuery(long id, Digest nonce) implements ToNode {
-@Override
-public void write(ByteWriter out) {
-out.u8(41).i64(id).put(nonce);
-}
-}
+    /** Asks the node to have its group's members sign their standings over the nonce. Answered by {@link ToClient.Standings}. */
+    record StandingsQuery(long id, Digest nonce) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(41).i64(id).put(nonce);
+        }
+    }
 
-static ToNode read(ByteReader in) {
+    static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
             case 2 -> new SequenceQuery(in.i64(), PublisherId.read(in), in.u32());
@@ -221,8 +221,8 @@ static ToNode read(ByteReader in) {
             case 21 -> new ClockQuery(in.i64());
             case 22 -> new StandBy(in.u8());
             case 30 -> new RecoveryQuery(in.i64());
-case 40 -> new PlacementQuery(in.i64(), in.string(Names.MAX_LENGTH));
-case 41 -> new StandingsQuery(in.i64(), Digest.read(in));
+            case 40 -> new PlacementQuery(in.i64(), in.string(Names.MAX_LENGTH));
+            case 41 -> new StandingsQuery(in.i64(), Digest.read(in));
             default -> throw new MalformedException("unknown kind of client request");
         };
     }

@@ -56,6 +56,12 @@ public final class GovernanceReader implements RouteUser {
         void accept(Catalog catalog, boolean isConfirmed);
     }
 
+    /** A way to meet a goal by one member's answer, which spares the replay. */
+    interface Shortcut {
+        /** @param whenDone is to be called once the member has answered, whether or not that has met the goal */
+        void ask(Link link, Runnable whenDone);
+    }
+
     private static final class Wait {
         final Predicate<Catalog> goal;
         final Assurance assurance;
@@ -70,6 +76,15 @@ public final class GovernanceReader implements RouteUser {
         Consumer<Catalog> ifUnconfirmed;
 
         boolean heardNoQuorum;
+
+        /** Null once it has been answered. */
+        @Nullable
+        Shortcut shortcut;
+
+        @Nullable
+        Link shortcutOn;
+
+        long shortcutAtMicros;
 
         Wait(
                 Predicate<Catalog> goal,
@@ -184,7 +199,19 @@ public final class GovernanceReader implements RouteUser {
             Outcome outcome,
             @Nullable Consumer<Catalog> ifUnconfirmed,
             Consumer<ClientException> onFailure) {
+        await(goal, assurance, deadlineMicros, null, outcome, ifUnconfirmed, onFailure);
+    }
+
+    void await(
+            Predicate<Catalog> goal,
+            Assurance assurance,
+            long deadlineMicros,
+            @Nullable Shortcut shortcut,
+            Outcome outcome,
+            @Nullable Consumer<Catalog> ifUnconfirmed,
+            Consumer<ClientException> onFailure) {
         var wait = new Wait(goal, assurance, deadlineMicros, outcome, onFailure);
+        wait.shortcut = shortcut;
         wait.ifUnconfirmed = ifUnconfirmed;
         waits.add(wait);
         if (!isOnRoute) {
@@ -281,6 +308,9 @@ public final class GovernanceReader implements RouteUser {
         check.setIn(route.delay.quietMicros());
         route.wake();
         Link reader = route.reader();
+        if (reader != null && link == null && height == 0 && awaitsShortcuts(reader)) {
+            return;
+        }
         // Group 0 is asked for its heads once the log is caught up. A following group's could be of a lost log.
         if (reader == null || (isCaughtUp && route.group == GroupTree.ROOT)) {
             hedge.stop();
@@ -302,6 +332,24 @@ public final class GovernanceReader implements RouteUser {
             suspect(height < provenHeight ? Reason.STALE : Reason.SLOW, height);
             subscribe(link);
         }
+    }
+
+    /** A member that is slow with a small proof would be slower with the whole log, so it gets twice the patience. */
+    private boolean awaitsShortcuts(Link reader) {
+        if (waits.stream().anyMatch(wait -> wait.shortcut == null)) {
+            return false;
+        }
+        for (Wait wait : waits) {
+            if (!reader.equals(wait.shortcutOn)) {
+                wait.shortcutAtMicros = wait.shortcutOn == null ? scheduler.now() : wait.shortcutAtMicros;
+                wait.shortcutOn = reader;
+                Objects.requireNonNull(wait.shortcut).ask(reader, () -> {
+                    wait.shortcut = null;
+                    advance.request();
+                });
+            }
+        }
+        return scheduler.now() - waits.get(0).shortcutAtMicros < 2 * route.delay.patienceMicros();
     }
 
     /** Seldom needed, since a checkpoint under the new keys follows every change. */
@@ -403,6 +451,24 @@ public final class GovernanceReader implements RouteUser {
         nextQueryAtMicros = Scheduler.NEVER;
         // A wait that begins later may be for a topic created after these answers.
         List<Wait> covered = List.copyOf(waits);
+        if (doubtsClaim) {
+            askEach(covered, true);
+            return;
+        }
+        route.standings.askForAQuorum(reports -> {
+            // A log that was read before the last recovery may be a lost branch, however long it is.
+            if (!reports.isEmpty()
+                    && reports.stream()
+                            .allMatch(report ->
+                                    report.governanceHeight() <= log.height() && report.recovery() <= log.recovery())) {
+                onAsked(covered, true);
+            } else {
+                askEach(covered, false);
+            }
+        });
+    }
+
+    private void askEach(List<Wait> covered, boolean doubtsClaim) {
         GovernanceLog asked = log;
         var newest = asked.laterHead();
         long claimId = subscriptionId;
@@ -419,13 +485,17 @@ public final class GovernanceReader implements RouteUser {
             if (doubtsClaim && claimId == subscriptionId && (isQuorum || isStalled())) {
                 claimedHeight = Math.min(claimedHeight, provenHeight);
             }
-            for (Wait wait : covered) {
-                wait.wereAllAsked = true;
-                wait.isConfirmed |= isQuorum;
-            }
-            nextQueryAtMicros = scheduler.now() + (isQuorum ? 0 : scheduler.jittered(SLOW_RETRY_MICROS));
-            advance.request();
+            onAsked(covered, isQuorum);
         });
+    }
+
+    private void onAsked(List<Wait> covered, boolean isQuorum) {
+        for (Wait wait : covered) {
+            wait.wereAllAsked = true;
+            wait.isConfirmed |= isQuorum;
+        }
+        nextQueryAtMicros = scheduler.now() + (isQuorum ? 0 : scheduler.jittered(SLOW_RETRY_MICROS));
+        advance.request();
     }
 
     private void stop() {
@@ -449,7 +519,7 @@ public final class GovernanceReader implements RouteUser {
 
     /** Most clients find their topics at the start and never look again. One that does keeps its catalog from then on. */
     private void forget() {
-        if (!hasForgotten) {
+        if (!hasForgotten && log.height() > 0) {
             hasForgotten = true;
             log = log.emptied();
         }

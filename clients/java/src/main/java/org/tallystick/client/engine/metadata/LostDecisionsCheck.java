@@ -5,13 +5,11 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.TrustedRoster;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * Asks all members of group 0 about its last recovery, and what that kept of the governance log. A lost decision keeps its
@@ -74,7 +72,7 @@ final class LostDecisionsCheck {
 
     private final class Round {
         private final List<Outcome> outcomes;
-        private final AnswersByKey<Integer> stated = new AnswersByKey<>(route);
+
         /** P5: the topics of other groups stay readable while no member of group 0 answers. */
         private final Scheduler.Alarm giveUp = scheduler.alarm(() -> finish(false));
 
@@ -85,22 +83,22 @@ final class LostDecisionsCheck {
         }
 
         void askForTheLastRecovery() {
-            giveUp.setIn(SLOW_RETRY_MICROS);
-            QuorumQuery.runUntil(
-                    route,
-                    ToNode.Ping::new,
-                    (member, answer) -> {
-                        giveUp.cancel();
-                        return stated.add(member, route.linkTo(member).recovery());
-                    },
-                    answers -> known.isSettledBy(stated.values()),
-                    answers -> {
-                        known.conclude(stated.values());
-                        if (known.number() > 0) {
-                            onKept.run();
-                        }
-                        finish(known.isSure());
-                    });
+            route.standings.askForLastRecovery(known, relayed -> {
+                if (relayed.isEmpty()) {
+                    giveUp.setIn(SLOW_RETRY_MICROS);
+                    QuorumQuery.askEachForLastRecovery(route, known, giveUp::cancel, this::conclude);
+                } else {
+                    conclude(relayed);
+                }
+            });
+        }
+
+        private void conclude(List<Integer> stated) {
+            known.conclude(stated);
+            if (known.number() > 0) {
+                onKept.run();
+            }
+            finish(known.isSure());
         }
 
         private void finish(boolean isSure) {

@@ -5,7 +5,6 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -26,9 +25,9 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.GroupTree;
 
@@ -41,6 +40,19 @@ public final class TopicDirectory {
     /** A partition by its name, its ID and the group that hosts it. */
     public record Place(TopicPartition name, int partition, int group) {}
 
+    /**
+     * @param proofEpoch the earliest that the checkpoint which places the topic may be of
+     * @param takesUnconfirmed see {@link #isUnconfirmed}
+     * @param needsTerms whether only a whole {@link Topic} will do
+     */
+    private record Wanted(int proofEpoch, boolean takesUnconfirmed, boolean needsTerms) {
+        static final Wanted FOR_READING = new Wanted(0, true, false);
+
+        static Wanted provenSince(int epoch) {
+            return new Wanted(epoch, false, false);
+        }
+    }
+
     public final GovernanceReader governance;
     public final DenialChecker denials;
     public final KeyHolder keyHolder;
@@ -50,8 +62,9 @@ public final class TopicDirectory {
     private final AppId app;
     private final Routes routes;
     private final ReceiptFactory receipts;
-    private final Map<String, Topic> used = new HashMap<>(2);
-    private final Set<List<?>> everUsed = new HashSet<>(2);
+    private final PlacementFetcher placements;
+    private final Map<String, TopicLayout> used = new HashMap<>(2);
+    private final Set<TopicLayout.Bare> everUsed = new HashSet<>(2);
     /** The first partitions of topics that a recovery has lost. A new topic may take such a one's name, so that is looked up again. */
     private final Set<Integer> lost = new HashSet<>(0);
 
@@ -83,24 +96,25 @@ public final class TopicDirectory {
         this.denials = new DenialChecker(app, governance, this::onLost);
         this.lossCheck = new LostDecisionsCheck(scheduler, trusted, routes.main(GroupTree.ROOT), this::learnKept);
         this.receipts = new ReceiptFactory(trusted);
+        this.placements = new PlacementFetcher(scheduler, trusted);
     }
 
-    public @Nullable Topic known(String name) {
+    public @Nullable TopicLayout known(String name) {
         return used.get(name);
     }
 
     /** Null unless {@link #findKept} would answer without asking anybody. */
-    public @Nullable Topic knownToBeKept(String name) {
-        Topic topic = known(name, 0);
+    public @Nullable TopicLayout knownToBeKept(String name) {
+        TopicLayout topic = known(name, 0);
         return topic != null && isConfirmed(topic) ? topic : null;
     }
 
-    private boolean isConfirmed(Topic topic) {
+    private boolean isConfirmed(TopicLayout topic) {
         return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery() && !lossCheck.isOutdated();
     }
 
     /** For an encrypted topic that {@link #find} has found. */
-    public KeyWatch keysOf(Topic topic) {
+    public KeyWatch keysOf(TopicLayout topic) {
         KeyWatch watch = keyWatches.get(topic.firstPartition());
         return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(topic.firstPartition()));
     }
@@ -110,17 +124,13 @@ public final class TopicDirectory {
         keyWatches.values().forEach(watch -> watch.learn(catalog));
     }
 
-    public boolean isLost(Topic topic) {
+    public boolean isLost(TopicLayout topic) {
         return !lost.isEmpty() && lost.contains(topic.firstPartition());
     }
 
     /** True for a topic that {@link #findKept} took from an unconfirmed log, until {@link #find} has found the same. */
-    public boolean isUnconfirmed(Topic topic) {
-        return !everUsed.contains(identityOf(topic));
-    }
-
-    private static List<?> identityOf(Topic topic) {
-        return List.of(Placement.of(topic), topic.isEncrypted());
+    public boolean isUnconfirmed(TopicLayout topic) {
+        return !everUsed.contains(TopicLayout.Bare.of(topic));
     }
 
     private void onLost(int partition) {
@@ -130,8 +140,8 @@ public final class TopicDirectory {
                 .forEach(topic -> lost.add(topic.firstPartition()));
     }
 
-    private @Nullable Topic known(String name, int proofEpoch) {
-        Topic topic = used.get(name);
+    private @Nullable TopicLayout known(String name, int proofEpoch) {
+        TopicLayout topic = used.get(name);
         PlacementProof proof = topic == null || isLost(topic) ? null : receipts.proofOf(topic.firstPartition());
         return proof != null && proof.epoch() >= proofEpoch ? topic : null;
     }
@@ -140,12 +150,12 @@ public final class TopicDirectory {
      * P10: waits for the checkpoint that places the topic, because until then its partition IDs may be a lost topic's. Calls back
      * at the end of a turn, never from within this call.
      */
-    public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        findProven(name, 0, deadlineMicros, false, found, failed);
+    public void find(String name, long deadlineMicros, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        findProven(name, deadlineMicros, Wanted.provenSince(0), found, failed);
     }
 
     /** Like {@link #find}, without a deadline. For an encrypted topic it also waits until messages may be sealed. */
-    public void findForPublishing(String name, Consumer<Topic> found, Consumer<ClientException> failed) {
+    public void findForPublishing(String name, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
         find(
                 name,
                 Scheduler.NEVER,
@@ -175,35 +185,45 @@ public final class TopicDirectory {
      * all the same (P5), and may be one that {@link #isUnconfirmed}. A publisher can do without this, because a lost topic takes no
      * message.
      */
-    public void findKept(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        findKept(name, deadlineMicros, true, found, failed);
+    public void findKept(
+            String name, long deadlineMicros, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        findKept(name, deadlineMicros, Wanted.FOR_READING, found, failed);
+    }
+
+    /** Like {@link #findKept}, with the topic's terms. Only a replay of the governance log shows those. */
+    public void describe(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        findKept(name, deadlineMicros, new Wanted(0, true, true), topic -> found.accept((Topic) topic), failed);
     }
 
     private void findKept(
             String name,
             long deadlineMicros,
-            boolean takesUnconfirmed,
-            Consumer<Topic> found,
+            Wanted wanted,
+            Consumer<TopicLayout> found,
             Consumer<ClientException> failed) {
         findProven(
                 name,
-                0,
                 deadlineMicros,
-                takesUnconfirmed,
+                wanted,
                 topic -> {
                     if (isUnconfirmed(topic) || isConfirmed(topic)) {
                         found.accept(topic);
                     } else {
-                        confirm(topic, deadlineMicros, found, failed);
+                        confirm(topic, deadlineMicros, wanted, found, failed);
                     }
                 },
                 failed);
     }
 
-    private void confirm(Topic shown, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+    private void confirm(
+            TopicLayout shown,
+            long deadlineMicros,
+            Wanted wanted,
+            Consumer<TopicLayout> found,
+            Consumer<ClientException> failed) {
         lossCheck.run(isSure -> {
             int recovery = lossCheck.recovery();
-            Consumer<Topic> onKept = topic -> {
+            Consumer<TopicLayout> onKept = topic -> {
                 if (topic.firstPartition() != shown.firstPartition()) {
                     lost.add(shown.firstPartition());
                 }
@@ -218,7 +238,8 @@ public final class TopicDirectory {
                 onKept.accept(shown);
             } else {
                 // Every reader now refuses the lost branch, and starts again if it has read that.
-                new Search(shown.name(), 0, deadlineMicros, false, onKept, failed).start();
+                new Search(shown.name(), deadlineMicros, new Wanted(0, false, wanted.needsTerms), onKept, failed)
+                        .start();
             }
         });
     }
@@ -229,19 +250,17 @@ public final class TopicDirectory {
         followers.values().forEach(follower -> follower.learnKept());
     }
 
-    /** @param proofEpoch the earliest that the checkpoint may be of */
     private void findProven(
             String name,
-            int proofEpoch,
             long deadlineMicros,
-            boolean takesUnconfirmed,
-            Consumer<Topic> found,
+            Wanted wanted,
+            Consumer<TopicLayout> found,
             Consumer<ClientException> failed) {
-        Topic known = known(name, proofEpoch);
-        if (known != null) {
+        TopicLayout known = known(name, wanted.proofEpoch);
+        if (known != null && (known instanceof Topic || !wanted.needsTerms)) {
             scheduler.later(() -> found.accept(known));
         } else {
-            new Search(name, proofEpoch, deadlineMicros, takesUnconfirmed, found, failed).start();
+            new Search(name, deadlineMicros, wanted, found, failed).start();
         }
     }
 
@@ -251,7 +270,7 @@ public final class TopicDirectory {
         findKept(
                 name.topic(),
                 routes.requestDeadline(),
-                false,
+                Wanted.provenSince(0),
                 topic -> {
                     if (index < topic.partitionCount()) {
                         found.accept(new Place(name, topic.partitionId(index), topic.groupOf(index)));
@@ -266,9 +285,8 @@ public final class TopicDirectory {
     public void provePlacement(Place place, Consumer<PlacementProof> found, Consumer<ClientException> failed) {
         findProven(
                 place.name.topic(),
-                receipts.lastRekeying(),
                 routes.requestDeadline(),
-                false,
+                Wanted.provenSince(receipts.lastRekeying()),
                 topic -> found.accept(Objects.requireNonNull(receipts.proofOf(place.partition))),
                 failed);
     }
@@ -290,9 +308,8 @@ public final class TopicDirectory {
         if (proof.epoch() < receipts.lastRekeying() && renewing.add(topic)) {
             findProven(
                     topic,
-                    receipts.lastRekeying(),
                     routes.requestDeadline(),
-                    false,
+                    Wanted.provenSince(receipts.lastRekeying()),
                     renewed -> renewing.remove(topic),
                     error -> renewing.remove(topic));
         }
@@ -303,8 +320,9 @@ public final class TopicDirectory {
         private final String name;
         private final int proofEpoch;
         private final long deadlineMicros;
+        private final boolean isLayoutEnough;
         private final @Nullable Consumer<Catalog> ifUnconfirmed;
-        private final Consumer<Topic> found;
+        private final Consumer<TopicLayout> found;
         private final Consumer<ClientException> failed;
         private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
         private final Scheduler.Alarm nextFollower = scheduler.alarm(this::askNextFollower);
@@ -314,15 +332,18 @@ public final class TopicDirectory {
 
         Search(
                 String name,
-                int proofEpoch,
                 long deadlineMicros,
-                boolean takesUnconfirmed,
-                Consumer<Topic> found,
+                Wanted wanted,
+                Consumer<TopicLayout> found,
                 Consumer<ClientException> failed) {
             this.name = name;
-            this.proofEpoch = proofEpoch;
+            this.proofEpoch = wanted.proofEpoch;
             this.deadlineMicros = deadlineMicros;
-            this.ifUnconfirmed = takesUnconfirmed ? catalog -> conclude(catalog, true) : null;
+            this.ifUnconfirmed = wanted.takesUnconfirmed ? catalog -> conclude(catalog, true) : null;
+            TopicLayout before = used.get(name);
+            this.isLayoutEnough = !wanted.needsTerms
+                    && keyHolder.expectationOf(name).isEmpty()
+                    && (before == null || !before.isEncrypted());
             this.found = found;
             this.failed = failed;
         }
@@ -345,6 +366,7 @@ public final class TopicDirectory {
                             this::isAnsweredBy,
                             Assurance.ONE_MEMBER,
                             deadlineMicros,
+                            shortcutIn(firstFollower),
                             (catalog, isConfirmed) -> {
                                 if (!conclude(catalog)) {
                                     askBoth();
@@ -406,6 +428,7 @@ public final class TopicDirectory {
                     this::isAnsweredBy,
                     assurance,
                     deadlineMicros,
+                    assurance == Assurance.QUORUM ? shortcutIn(GroupTree.ROOT) : null,
                     (catalog, isConfirmed) -> {
                         if (catalog.topic(name).isEmpty()) {
                             fail(missing(name, catalog));
@@ -416,6 +439,27 @@ public final class TopicDirectory {
                     },
                     ifUnconfirmed,
                     this::fail);
+        }
+
+        /** An encrypted topic's keys are in the governance log, so that is replayed all the same. */
+        private GovernanceReader.@Nullable Shortcut shortcutIn(int group) {
+            if (!isLayoutEnough) {
+                return null;
+            }
+            return (link, whenDone) ->
+                    placements.fetch(link, name, group == GroupTree.ROOT ? link.recovery() : 0, proof -> {
+                        if (proof != null
+                                && proof.epoch() >= proofEpoch
+                                && !proof.placement().isEncrypted()
+                                && !lost.contains(proof.placement().firstPartition())
+                                && end()) {
+                            TopicLayout topic = TopicLayout.Bare.of(proof.placement());
+                            receipts.learn(proof);
+                            use(topic);
+                            found.accept(topic);
+                        }
+                        whenDone.run();
+                    });
         }
 
         private boolean isAnsweredBy(Catalog catalog) {
@@ -478,8 +522,7 @@ public final class TopicDirectory {
         if (expected != null && !expected.describes(topic)) {
             return "this app's profile says that it must be an encrypted topic of " + expected.owner();
         }
-        Topic before = used.get(topic.name());
-        return before != null
+        return used.get(topic.name()) instanceof Topic before
                         && before.isEncrypted()
                         && !new SecretTopics(before.name(), before.owner()).describes(topic)
                 ? "its name was that of an encrypted topic of " + before.owner() + ", which a recovery has lost"
@@ -514,16 +557,20 @@ public final class TopicDirectory {
     /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
     private void use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
-        used.put(topic.name(), topic);
-        everUsed.add(identityOf(topic));
-        lost.remove(topic.firstPartition());
-        trusted.learnHosts(topic);
+        use(topic);
         if (topic.isEncrypted()) {
             keyWatches
                     .computeIfAbsent(
                             topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog, false))
                     .learn(catalog);
         }
+    }
+
+    private void use(TopicLayout topic) {
+        used.put(topic.name(), topic);
+        everUsed.add(TopicLayout.Bare.of(topic));
+        lost.remove(topic.firstPartition());
+        trusted.learnHosts(topic);
     }
 
     /** P5: only the owner can sign a grant, so a reader may take keys from a log that may be forged. A publisher never does. */
@@ -545,7 +592,7 @@ public final class TopicDirectory {
                 "There is no topic '" + name + "', according to " + who + ". Check the name, or create it first.");
     }
 
-    public static ClientException noSuchPartition(Topic topic, int partition) {
+    public static ClientException noSuchPartition(TopicLayout topic, int partition) {
         return new ClientException(
                 Failure.NO_SUCH_TOPIC,
                 "Topic '" + topic.name() + "' has no partition " + partition + ". Its partitions are 0 to "

@@ -2,13 +2,11 @@ package org.tallystick.client.engine.publish;
 
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
-import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.InFlightSlice;
 import org.tallystick.client.engine.verify.KnownRecovery;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * The recovery that a publisher signs its slices for. A slice that is signed for one which has yet to come would outlive it, so the
@@ -44,20 +42,12 @@ final class LastRecovery {
             return;
         }
         isAsking = true;
-        var stated = new AnswersByKey<Integer>(route);
-        QuorumQuery.runUntil(
-                route,
-                ToNode.Ping::new,
-                (member, answer) -> stated.add(member, route.linkTo(member).recovery()),
-                answers -> known.isSettledBy(stated.values()),
-                answers -> {
-                    known.conclude(stated.values());
-                    unconfirmed = known.isSettledBy(stated.values())
-                            ? 0
-                            : stated.values().stream().reduce(named, Math::max);
-                    onAsked.run();
-                    scheduler.alarm(() -> isAsking = false).setIn(RETRY_MICROS);
-                });
+        QuorumQuery.askForLastRecovery(route, known, stated -> {
+            known.conclude(stated);
+            unconfirmed = known.isSettledBy(stated) ? 0 : stated.stream().reduce(named, Math::max);
+            onAsked.run();
+            scheduler.alarm(() -> isAsking = false).setIn(RETRY_MICROS);
+        });
     }
 
     void onSigned(InFlightSlice<PendingMessage> slice, int recovery) {

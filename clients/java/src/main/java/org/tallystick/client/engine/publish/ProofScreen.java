@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -21,7 +20,6 @@ import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * Holds back a proof of what was logged before a slice was sent, until it is known that no recovery has lost it. A lost batch keeps
@@ -161,13 +159,7 @@ final class ProofScreen {
         }
         isAsking = true;
         held.forEach(one -> one.isAskedAbout = true);
-        var stated = new AnswersByKey<Integer>(route);
-        QuorumQuery.runUntil(
-                route,
-                ToNode.Ping::new,
-                (member, answer) -> stated.add(member, route.linkTo(member).recovery()),
-                answers -> known.isSettledBy(stated.values()),
-                answers -> conclude(stated.values()));
+        QuorumQuery.askForLastRecovery(route, known, stated -> conclude(stated));
     }
 
     private void conclude(List<Integer> stated) {

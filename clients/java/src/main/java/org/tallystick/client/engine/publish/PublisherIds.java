@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.MemberClocks;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.crypto.Digest;
@@ -139,8 +138,8 @@ final class PublisherIds implements Sequencer.Ids {
                 || certifiedMillis.getOrDefault(partition, 0L) >= validFromMillis(publisher);
     }
 
-    void askClocksAbout(PublisherId publisher, Route route, ProvenHead newest, Runnable whenDone) {
-        clocks.ask(route, validFromMillis(publisher), newest, whenDone);
+    void askClocksAbout(PublisherId publisher, Route route, Runnable whenDone) {
+        clocks.ask(route, validFromMillis(publisher), whenDone);
     }
 
     private static long validFromMillis(PublisherId publisher) {

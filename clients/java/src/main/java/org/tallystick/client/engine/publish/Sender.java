@@ -26,7 +26,6 @@ import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.InFlightSlice;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
@@ -260,8 +259,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void awaitClocks(Sequencer<PendingMessage> sequencer) {
         if (awaitingClocks.isEmpty()) {
-            ids.askClocksAbout(
-                    sequencer.nextPublisher(), route, new ProvenHead(trusted, sequencer.partition), this::onClocks);
+            ids.askClocksAbout(sequencer.nextPublisher(), route, this::onClocks);
         }
         awaitingClocks.add(sequencer);
     }

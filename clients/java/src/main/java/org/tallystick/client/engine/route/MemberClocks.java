@@ -1,7 +1,6 @@
 package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.STANDBY_MICROS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -45,19 +43,22 @@ public final class MemberClocks {
         return scheduler.now() / Scheduler.MILLIS;
     }
 
-    /**
-     * Asks whether they have reached that date. Calls back at the end of a turn, whatever the answers were.
-     *
-     * @param newest of a partition of that route, whose certified time may spare a client's first message the handshakes
-     */
-    public void ask(Route route, long dateMillis, ProvenHead newest, Runnable whenDone) {
-        Link inUse = route.reader();
+    /** Asks whether they have reached that date. Calls back at the end of a turn, whatever the answers were. */
+    public void ask(Route route, long dateMillis, Runnable whenDone) {
         var poll = new Poll(route, dateMillis, whenDone);
-        if (originMillis == UNKNOWN && inUse != null && route.readableLinks().size() <= route.members.maxFaulty()) {
-            poll.beginWithAProof(inUse, newest);
-        } else {
+        if (route.readableLinks().size() > route.members.maxFaulty()) {
             poll.begin();
+            return;
         }
+        route.standings.ask(shown -> {
+            long vouchedMillis =
+                    shown == null ? UNKNOWN : Math.min(shown.dateMillis().orElse(UNKNOWN), scheduler.wallMillis());
+            if (vouchedMillis >= dateMillis) {
+                poll.finish(vouchedMillis - monotonicMillis());
+            } else {
+                poll.begin();
+            }
+        });
     }
 
     /** It asks f + 1 members, and the rest only if one of those is slow or disagrees, since each costs a handshake. */
@@ -66,7 +67,7 @@ public final class MemberClocks {
         private final long dateMillis;
         private final Runnable whenDone;
         private final Deque<Integer> unasked = new ArrayDeque<>();
-        private final Scheduler.Alarm begin = scheduler.alarm(this::begin);
+
         private final Scheduler.Alarm askTheRest = scheduler.alarm(this::askTheRest);
         private final Scheduler.Alarm makeDo = scheduler.alarm(this::makeDo);
 
@@ -81,36 +82,6 @@ public final class MemberClocks {
             this.route = route;
             this.dateMillis = dateMillis;
             this.whenDone = whenDone;
-        }
-
-        /** A quorum has found a batch's time close to its clocks. Those may have been wrong then, so the member's own must agree now. */
-        void beginWithAProof(Link inUse, ProvenHead newest) {
-            begin.setIn(route.delay.patienceMicros());
-            inUse.ask(newest::question, answer -> {
-                if (answer != null && newest.accept(answer) && newest.head().height() > 0) {
-                    long certifiedMillis = newest.head().timeMillis();
-                    inUse.ask(ToNode.ClockQuery::new, reading -> onProven(certifiedMillis, reading));
-                } else {
-                    onProven(UNKNOWN, null);
-                }
-            });
-        }
-
-        private void onProven(long certifiedMillis, @Nullable ToClient answer) {
-            if (!begin.isSet()) {
-                return;
-            }
-            long agreedMillis = answer instanceof ToClient.ClockReading reading
-                    ? Math.min(certifiedMillis, Math.min(reading.dateMillis(), scheduler.wallMillis()))
-                    : UNKNOWN;
-            if (agreedMillis < dateMillis) {
-                begin.setIn(0);
-                return;
-            }
-            begin.cancel();
-            finish(agreedMillis - monotonicMillis());
-            // The batch may be many minutes old, so the clocks are still asked, once the standbys are open.
-            scheduler.alarm(new Poll(route, dateMillis, () -> {})::begin).setIn(2 * STANDBY_MICROS);
         }
 
         void begin() {

@@ -7,6 +7,7 @@ import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -18,6 +19,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.QueryError;
@@ -92,6 +94,36 @@ public final class QuorumQuery {
     /** Waits for a quorum until every member has answered or its link has failed, so a liar that answers at once hurries nobody. */
     public static void runPatiently(Route route, Inquiry inquiry, AnswerCheck check, IntConsumer whenDone) {
         askForAQuorum(route, inquiry, check, true, whenDone);
+    }
+
+    /**
+     * Asks which recovery is the group's last, through the member in use if that will do.
+     *
+     * @param whenDone gets the one that each member named, as far as they answered
+     */
+    public static void askForLastRecovery(Route route, KnownRecovery known, Consumer<List<Integer>> whenDone) {
+        route.standings.askForLastRecovery(known, stated -> {
+            if (stated.isEmpty()) {
+                askEachForLastRecovery(route, known, () -> {}, whenDone);
+            } else {
+                whenDone.accept(stated);
+            }
+        });
+    }
+
+    /** The same, on a connection to each member. */
+    public static void askEachForLastRecovery(
+            Route route, KnownRecovery known, Runnable onAnswer, Consumer<List<Integer>> whenDone) {
+        var stated = new AnswersByKey<Integer>(route);
+        runUntil(
+                route,
+                ToNode.Ping::new,
+                (member, answer) -> {
+                    onAnswer.run();
+                    return stated.add(member, route.linkTo(member).recovery());
+                },
+                answers -> known.isSettledBy(stated.values()),
+                answers -> whenDone.accept(stated.values()));
     }
 
     /**

@@ -56,7 +56,8 @@ public final class RosterCheck {
         if (running == null && !waiting.isEmpty()) {
             running = new Round(List.copyOf(waiting));
             waiting.clear();
-            running.start();
+            Round round = running;
+            route.standings.askForAQuorum(reports -> round.start(!reports.isEmpty()));
         }
     }
 
@@ -68,12 +69,19 @@ public final class RosterCheck {
                 scheduler.alarm(() -> route.members.all().forEach(this::ping));
         private final Scheduler.Alarm finish = scheduler.alarm(this::finish);
 
+        private boolean isRelayed;
+
         Round(List<Outcome> outcomes) {
             this.outcomes = outcomes;
         }
 
         /** A reader of old history has round after round, and must not dial a member that is down for each. */
-        void start() {
+        void start(boolean isRelayed) {
+            this.isRelayed = isRelayed;
+            if (isRelayed) {
+                finish.setIn(0);
+                return;
+            }
             List<Link> open = route.readableLinks();
             open.forEach(link -> ping(link.member));
             pingAll.setIn(open.size() >= route.members.quorum() ? QUIET_MICROS : 0);
@@ -108,7 +116,7 @@ public final class RosterCheck {
         }
 
         private boolean hasAQuorum() {
-            return answers.values().size() >= route.members.quorum();
+            return isRelayed || answers.values().size() >= route.members.quorum();
         }
 
         private void finish() {

@@ -59,6 +59,7 @@ public final class Route {
     public final HedgeDelay delay;
     public final Standbys standbys;
     public final RosterCheck rosterCheck;
+    public final RelayedStandings standings;
 
     /** The last recovery that its publishers know of. */
     public final KnownRecovery knownRecovery;
@@ -91,6 +92,7 @@ public final class Route {
         this.delay = new HedgeDelay(scheduler);
         this.standbys = new Standbys(scheduler, this);
         this.rosterCheck = new RosterCheck(scheduler, this);
+        this.standings = new RelayedStandings(scheduler, trusted, this, routes::drawNonce);
         this.links = new Link[trusted.roster().members().size()];
         this.search = scheduler.alarm(this::search);
         this.announce = scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));

@@ -8,8 +8,11 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ControlState;
+import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.MemberListener;
-import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
 public final class Routes {
@@ -22,6 +25,7 @@ public final class Routes {
     final CredentialWatch credentialWatch;
     final RecoveryFetcher recoveries;
 
+    private final Identity identity;
     private final long requestTimeoutMicros;
     private final Map<Integer, Route> mainByGroup = new TreeMap<>();
     private final List<Route> all = new ArrayList<>(1);
@@ -30,9 +34,10 @@ public final class Routes {
     private long lastId;
 
     public Routes(
-            Scheduler scheduler, TrustedRoster trusted, Network network, ClientOptions options, Credential credential) {
-        this.credentialWatch =
-                new CredentialWatch(scheduler, credential, trusted.roster().epoch());
+            Scheduler scheduler, TrustedRoster trusted, Network network, ClientOptions options, Identity identity) {
+        this.identity = identity;
+        this.credentialWatch = new CredentialWatch(
+                scheduler, identity.credential(), trusted.roster().epoch());
         this.scheduler = scheduler;
         this.clocks = new MemberClocks(scheduler);
         this.trusted = trusted;
@@ -49,6 +54,14 @@ public final class Routes {
 
     boolean isOffline() {
         return isOffline;
+    }
+
+    /** Members see other numbers from the same generator, and could work out the next. They cannot foresee a signature on it. */
+    Digest drawNonce() {
+        byte[] seed = SignaturePurpose.NONCE.message(
+                trusted.roster().exchange(),
+                out -> out.i64(scheduler.random().nextLong()).i64(scheduler.wallMillis()));
+        return MerkleTree.leafHash(identity.keys().signing().sign(seed));
     }
 
     public long nextId() {

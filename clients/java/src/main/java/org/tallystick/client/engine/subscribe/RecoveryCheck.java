@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.client.engine.route.AnswersByKey;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -17,7 +16,6 @@ import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * Asks all members of a group about its last recovery before a partition is read, because a lost batch keeps its certificate.
@@ -122,21 +120,15 @@ final class RecoveryCheck {
         isAsking = true;
         List<Assignment> starting = List.copyOf(waiting);
         waiting.clear();
-        var stated = new AnswersByKey<Integer>(route);
-        QuorumQuery.runUntil(
-                route,
-                ToNode.Ping::new,
-                (member, answer) -> stated.add(member, route.linkTo(member).recovery()),
-                answers -> known.isSettledBy(stated.values()),
-                answers -> {
-                    isAsking = false;
-                    known.conclude(stated.values());
-                    List.copyOf(fetcher.assignments().values()).forEach(this::proceed);
-                    starting.forEach(this::proceed);
-                    if (!waiting.isEmpty()) {
-                        ask.request();
-                    }
-                });
+        QuorumQuery.askForLastRecovery(route, known, stated -> {
+            isAsking = false;
+            known.conclude(stated);
+            List.copyOf(fetcher.assignments().values()).forEach(this::proceed);
+            starting.forEach(this::proceed);
+            if (!waiting.isEmpty()) {
+                ask.request();
+            }
+        });
     }
 
     private void proceed(Assignment assignment) {

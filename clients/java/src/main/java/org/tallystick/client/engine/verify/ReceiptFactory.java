@@ -42,6 +42,14 @@ public final class ReceiptFactory {
         }
     }
 
+    /** The same for a proof that {@link TrustedRoster} has verified by itself. */
+    public void learn(PlacementProof proof) {
+        byFirstPartition.merge(
+                proof.placement().firstPartition(),
+                proof,
+                (held, shown) -> shown.epoch() > held.epoch() ? shown : held);
+    }
+
     public @Nullable PlacementProof proofOf(int partition) {
         Map.Entry<Integer, PlacementProof> nearest = byFirstPartition.floorEntry(partition);
         return nearest != null && nearest.getValue().placement().covers(partition) ? nearest.getValue() : null;

@@ -50,6 +50,9 @@ public final class RetiredKeys {
                             && vouchFor(latest.expired().trim().batch()));
         } else if (message instanceof ToClient.FinalSequence last) {
             return last.proof() != null && vouchFor(last.proof().checkpoint().batch());
+        } else if (message instanceof ToClient.Placed placed) {
+            return placed.proof() != null
+                    && vouchFor(placed.proof().checkpoint().batch());
         } else if (message instanceof ToClient.RecoveryProof shown) {
             SignedRecovery recovery = shown.proof();
             return recovery != null

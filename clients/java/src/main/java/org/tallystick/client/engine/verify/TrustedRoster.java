@@ -12,6 +12,7 @@ import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.LeafVotes;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.governance.TopicLayout;
@@ -25,7 +26,9 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ToClient;
 
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
 public final class TrustedRoster {
@@ -159,6 +162,32 @@ public final class TrustedRoster {
     public VerifiedRange verify(CertifiedRange range) throws InvalidProofException {
         verifier.verify(range);
         return new VerifiedRange(range, viewOf(range));
+    }
+
+    /**
+     * P10: checks the proof of one topic. Returns null if the topic takes a replay of the governance log: if the proof rests on a retired
+     * key, is from before a recovery, or names a group that the roster lacks.
+     *
+     * @param recovery the last of group 0 that the proof's sender names
+     */
+    public @Nullable PlacementProof verify(ToClient.Placed shown, String topic, int recovery)
+            throws InvalidProofException {
+        PlacementProof proof = shown.proof();
+        if (proof == null || retiredKeys.vouchFor(shown, GroupTree.ROOT)) {
+            return null;
+        }
+        InvalidProofException.check(proof.placement().topic().equals(topic), "the proof is for another topic");
+        proof.verify(verifier);
+        CertifiedHeader stating = proof.checkpoint().batch();
+        boolean isKept = LeaderSchedule.recoveryOf(viewOf(stating))
+                        >= Math.max(recovery, recoveryOf(GroupTree.ROOT).number())
+                && !mayBeLost(stating.certificate());
+        return isKept
+                        && proof.placement().firstIndex() == 0
+                        && proof.placement().groups().stream()
+                                .allMatch(group -> group < roster.groups().size())
+                ? proof
+                : null;
     }
 
     /** See {@link RetiredKeys} for why that matters. */

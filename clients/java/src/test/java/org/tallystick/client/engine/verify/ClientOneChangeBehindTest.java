@@ -315,6 +315,7 @@ class ClientOneChangeBehindTest {
                         "Latest",
                         "FinalSequence",
                         "RecoveryProof",
+                        "Placed",
                         "Logged",
                         "SliceTrimmed");
     }
