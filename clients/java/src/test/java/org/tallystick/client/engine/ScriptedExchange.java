@@ -74,8 +74,8 @@ public final class ScriptedExchange {
     /** False while no checkpoint follows the creation of a topic. */
     public boolean statesPlacements = true;
 
-    /** Whether members prove single topics and relay standings. Most tests are about what a client does when they do not. */
-    public boolean offersShortcuts = Boolean.getBoolean("shortcuts");
+    /** Whether members prove single topics and relay standings. Tests of the direct questions turn it off. */
+    public boolean offersShortcuts = true;
 
     /** The leader puts these ahead of the next slice, in the same batch. */
     public final List<Slice> cuttingIn = new ArrayList<>();

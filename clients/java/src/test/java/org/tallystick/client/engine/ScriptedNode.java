@@ -51,6 +51,7 @@ public final class ScriptedNode {
 
     public boolean hasRecoverySignatures = true;
     public boolean isFrozen;
+    public long clockErrorMillis;
     public int connectionsAccepted;
     public int connectionsRefused;
     public int fetches;
@@ -87,7 +88,7 @@ public final class ScriptedNode {
                         standing,
                         log.recovery(),
                         exchange.latestRoster.epoch(),
-                        exchange.wallMillis(),
+                        exchange.wallMillis() + clockErrorMillis,
                         heightOf(Catalog.GOVERNANCE_PARTITION)));
     }
 
@@ -240,7 +241,7 @@ public final class ScriptedNode {
                                 .map(peer -> peer.sign(MerkleTree.leafHash(query.nonce())))
                                 .toList()));
             } else if (request instanceof ToNode.ClockQuery query) {
-                say(new ToClient.ClockReading(query.id(), exchange.wallMillis()));
+                say(new ToClient.ClockReading(query.id(), exchange.wallMillis() + clockErrorMillis));
             } else if (request instanceof ToNode.HeadQuery query) {
                 say(new ToClient.Heads(
                         query.id(),

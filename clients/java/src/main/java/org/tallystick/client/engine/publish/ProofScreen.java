@@ -129,6 +129,17 @@ final class ProofScreen {
         }
     }
 
+    /** P1: answers to a question from before a resend say nothing of a loss between the two. */
+    void onResend(int partition) {
+        for (Held one : held) {
+            if (one.batch.header().partition() == partition) {
+                one.isAskedAbout = false;
+                one.isDated = false;
+                ask.setIn(notBeforeMicros - scheduler.now());
+            }
+        }
+    }
+
     private boolean isVouchedFor(List<Held> copies) {
         long senders = copies.stream()
                 .filter(one -> !isSurelyLost(one))

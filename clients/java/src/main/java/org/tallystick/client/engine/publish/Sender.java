@@ -229,6 +229,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 thinSlices += isThin ? 1 : 0;
                 inFlightBytes += sent.slice.costBytes();
                 unanswered.put(sent.slice, sent);
+                if (sent.slice.isPinned()) {
+                    screen.onResend(sequencer.partition);
+                }
                 fresh.add(sent);
                 if (sequencer.queuedCount() > 0) {
                     picker.add(sequencer);

@@ -39,6 +39,8 @@ public final class Standbys {
     /** The connections made since the route last got something done. */
     private int fruitless;
 
+    private @Nullable Link dialled;
+
     private long connectedAtMicros = Long.MIN_VALUE / 2;
     private double jitter = 1;
     private int roundsInVain;
@@ -189,7 +191,8 @@ public final class Standbys {
         fruitless = Math.min(fruitless + 1, MAX_DOUBLINGS);
         connectedAtMicros = scheduler.now();
         jitter = 1 + scheduler.random().nextDouble() / 2;
-        return add(member);
+        dialled = add(member);
+        return dialled;
     }
 
     /** How long until it may connect again. */
@@ -202,7 +205,7 @@ public final class Standbys {
         if (isFull() || (route.writer() != null && fruitless > 2 * route.members.maxFaulty())) {
             return backOff(PATIENCE_MICROS, TIMEOUT_MICROS);
         }
-        if (!links.isEmpty() && links.get(links.size() - 1).standing() == null) {
+        if (dialled != null && !dialled.isClosed() && dialled.standing() == null) {
             // Members may freeze together, so a handshake gets little time to itself. But a client that has no member
             // yet
             // may be one of thousands that start at once, and then each further handshake slows them all.

@@ -21,6 +21,7 @@ class RacesWithCreationTest {
     /** All members have answered the first message's look-up, but the client has yet to hear them. */
     @Test
     void aMessageThatIsSentAfterTheCreationDoesNotFailWithAnEarlierOne() {
+        exchange.offersShortcuts = false;
         PublisherEngine publisher = app.publisher();
         exchange.nodes.forEach(node -> node.says = message -> {
             denials += message instanceof ToClient.HeadProof ? 1 : 0;

@@ -396,6 +396,7 @@ class LostProofsTest {
 
     @Test
     void aRestartedAppThatDisconnectsWhileAProofIsHeldGoesOnAfterwards() {
+        exchange.offersShortcuts = false;
         app.engine.close();
         App second = exchange.secondProcessOf(app, ClientOptions.DEFAULT);
         exchange.nodes.forEach(node -> node.hears = request -> request instanceof ToNode.Ping ? null : request);

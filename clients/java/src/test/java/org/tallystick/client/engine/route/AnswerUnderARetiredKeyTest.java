@@ -46,6 +46,7 @@ class AnswerUnderARetiredKeyTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void norDoesItMakeASubscriberSureThatNothingWasLost(boolean isRetired) {
+        exchange.offersShortcuts = false;
         ScriptedExchange.App app = exchange.app();
         exchange.await(app.engine.topic(ScriptedExchange.TOPIC));
         exchange.write(ScriptedExchange.FIRST_ID, "perhaps lost");
@@ -75,6 +76,7 @@ class AnswerUnderARetiredKeyTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void norDoesItVouchForAProofFromBeforeARecovery(boolean isRetired) {
+        exchange.offersShortcuts = false;
         ScriptedExchange.App app = exchange.app();
         exchange.await(app.publisher().send(ScriptedExchange.text("first try")));
         exchange.log.recover(ScriptedExchange.FIRST_ID, 1);

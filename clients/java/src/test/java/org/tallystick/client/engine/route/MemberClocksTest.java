@@ -96,6 +96,7 @@ class MemberClocksTest {
     @ParameterizedTest
     @ValueSource(ints = {100, 700, 2_500, 11_000})
     void aClientThatDisconnectsWhileItAsksPublishesAfterwards(int afterMillis) {
+        exchange.offersShortcuts = false;
         ScriptedExchange.App app = exchange.app();
         exchange.nodes.forEach(node -> node.hears = request -> request instanceof ToNode.ClockQuery ? null : request);
         CompletableFuture<?> receipt =
@@ -170,8 +171,6 @@ class MemberClocksTest {
     }
 
     private static void misread(long errorMillis, List<ScriptedNode> nodes) {
-        nodes.forEach(node -> node.says = truth -> truth instanceof ToClient.ClockReading reading
-                ? new ToClient.ClockReading(reading.id(), reading.dateMillis() + errorMillis)
-                : truth);
+        nodes.forEach(node -> node.clockErrorMillis = errorMillis);
     }
 }

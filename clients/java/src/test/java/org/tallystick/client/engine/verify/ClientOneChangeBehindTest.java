@@ -28,6 +28,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
@@ -41,8 +42,10 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /**
  * Members 0 and 1 lie, and hold the retired node and authority keys of members 2 to 4. The client knows of all but the last change. Those five keys
@@ -275,6 +278,31 @@ class ClientOneChangeBehindTest {
 
         assertThat(exchange.await(admin.read(Catalog::head)).possiblyStale()).isTrue();
         assertThat(succeeds(admin.read(Catalog::head, false))).isFalse();
+    }
+
+    /** The thieves add two honest members' answers to their own three, but those name the change. */
+    @Test
+    void relayedAnswersThatNameALaterRosterConfirmNothing() {
+        exchange.write(FIRST_ID, "forged");
+        exchange.home().hears = request -> {
+            if (!(request instanceof ToNode.StandingsQuery query)) {
+                return request;
+            }
+            List<SignedStanding> answers = Stream.of(0, 1, 4, 5, 6)
+                    .map(member -> exchange.log.sign(
+                            member,
+                            MerkleTree.leafHash(query.nonce()),
+                            new SignedStanding.Report(
+                                    Standing.CURRENT, 0, member > LAST_ROTATED ? 3 : 2, exchange.wallMillis(), 0)))
+                    .toList();
+            exchange.home()
+                    .sessions
+                    .forEach(
+                            session -> session.say(new ToClient.Standings(query.id(), MerkleTree.lonePath(), answers)));
+            return null;
+        };
+
+        assertThat(readAForgery()).isNotEmpty().allMatch(Message::possiblyStale);
     }
 
     @Test

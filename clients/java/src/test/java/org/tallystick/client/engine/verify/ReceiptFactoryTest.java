@@ -48,6 +48,7 @@ class ReceiptFactoryTest {
 
     @Test
     void publishingAndReadingWaitForTheTopicsCheckpoint() throws InvalidProofException {
+        exchange.offersShortcuts = false;
         exchange.statesPlacements = false;
         exchange.await(app.engine.createTopic("fresh", 1));
         CompletableFuture<Receipt> sent = app.publisher().send(to("fresh"));

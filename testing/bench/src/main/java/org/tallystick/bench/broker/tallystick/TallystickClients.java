@@ -172,7 +172,7 @@ final class TallystickClients implements BenchClients {
                 client.newPublisher(
                         PublisherOptions.DEFAULT.withInstance(0).withBufferBytes(options.publisherBufferBytes())),
                 topic);
-        return client.topic(topic.name()).thenApply(_ -> publisher);
+        return client.prepareToPublish(topic.name()).thenApply(_ -> publisher);
     }
 
     @Override
