@@ -153,7 +153,8 @@ class PublisherClockCorrectedTest extends SevenMemberStory {
         sender.process.clock().setDateError(error.toMillis());
         var readings = new ArrayList<ToClient>();
         sender.process.loseAnswers(answer -> {
-            if (answer instanceof ToClient.ClockReading && readings.add(answer) && readings.size() == 3) {
+            if (answer instanceof ToClient.Standings
+                    || (answer instanceof ToClient.ClockReading && readings.add(answer) && readings.size() == 3)) {
                 exchange.machines().forEach(machine -> machine.clock().setDateError(0));
             }
             return answer instanceof ToClient.Logged;
