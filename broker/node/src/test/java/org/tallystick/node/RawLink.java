@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.wire.ProofFrame;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -83,7 +84,7 @@ final class RawLink implements ConnectionHandler, AutoCloseable {
 
     @Override
     public void onFrame(Connection from, ByteBuffer payload) {
-        answers.add(ByteReader.decode(payload, ToClient::read));
+        answers.addAll(ByteReader.decode(payload, ProofFrame::messagesOf));
     }
 
     @Override
