@@ -1,6 +1,5 @@
 package org.tallystick.consensus.rules;
 
-import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
@@ -10,7 +9,6 @@ import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RetainedBytes;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.Slice;
 
 /** How many bytes the replica holds for each member. It only counts them. The limits are among the heuristics. */
 public final class Holdings {
@@ -100,7 +98,7 @@ public final class Holdings {
 
     private void count(LogSummary partition, int sign) {
         partition.addRetainedTo(retainedBytes, sign);
-        int id = partition.start().head().partition();
+        int id = partition.partition();
         if (holdsRegisters(id)) {
             partition.addRetainedTo(registerBytes, sign);
         } else if (id != Catalog.GOVERNANCE_PARTITION) {
@@ -118,12 +116,11 @@ public final class Holdings {
         }
         long tableBytes = partition.tableBytesPerSlice(batch);
         boolean isOfRegisters = holdsRegisters(batch.partition());
-        partition.add(
+        partition.addRecords(
                 batch, isOfRegisters || batch.partition() == Catalog.GOVERNANCE_PARTITION ? (_, _) -> {} : countForApp);
-        List<Slice> slices = batch.slices();
-        for (int i = 0; i < slices.size(); i++) {
-            int member = slices.get(i).header().publisher().app().member();
-            long bytes = RetainedBytes.costOf(slices.get(i)) + tableBytes;
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            int member = batch.slice(i).member();
+            long bytes = RetainedBytes.costOf(batch.slice(i)) + tableBytes;
             retainedBytes[member] += bytes;
             registerBytes[member] += isOfRegisters ? bytes : 0;
         }
