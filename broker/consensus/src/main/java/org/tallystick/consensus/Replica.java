@@ -85,6 +85,8 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.StandingQuery;
+import org.tallystick.consensus.message.StandingReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -373,6 +375,8 @@ public final class Replica {
                         chain.proof().leaf().partition(),
                         in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
             case LaneProbe probe -> lanes.onProbe(sender, probe);
+            // The node answers these itself.
+            case StandingQuery _, StandingReply _ -> {}
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> env.effects().serveHistory(sender, query);
             case EvidenceNotice _ -> evidence.keep(inspected.proven());
@@ -751,6 +755,10 @@ public final class Replica {
     public long viewOf(int partition) {
         Partition known = partitions.get(partition);
         return known == null ? 0 : known.view();
+    }
+
+    public Standing standing() {
+        return peers.standing();
     }
 
     /** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
