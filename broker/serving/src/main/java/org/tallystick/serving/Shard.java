@@ -29,6 +29,7 @@ public final class Shard {
     final ServingCounters servingCounters;
     final History history;
     final Permissions permissions;
+    final PlacementIndex placements;
     final MemoryQuotas memoryQuotas;
     final AdmissionController admission;
     final DiskReads promptReads;
@@ -73,9 +74,11 @@ public final class Shard {
             ServingCounters servingCounters,
             PartitionHeights heights,
             Permissions permissions,
+            PlacementIndex placements,
             MemoryQuotas memoryQuotas,
             int shardCount) {
         this.permissions = permissions;
+        this.placements = placements;
         this.memoryQuotas = memoryQuotas;
         this.inspector = inspector;
         this.host = host;

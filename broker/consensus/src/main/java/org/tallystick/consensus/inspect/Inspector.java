@@ -29,6 +29,8 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.StandingQuery;
+import org.tallystick.consensus.message.StandingReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.crypto.AgreementSecret;
@@ -171,6 +173,7 @@ public final class Inspector {
             }
             case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
             case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
+            case StandingQuery _, StandingReply _ -> {}
             case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
         }
         return result;

@@ -21,6 +21,8 @@ public sealed interface PeerMessage extends Encodable
                 CheckpointsWanted,
                 EvidenceNotice,
                 LeaderVote,
+                StandingQuery,
+                StandingReply,
                 LaneProbe {
     default Lane lane() {
         return switch (this) {
@@ -36,6 +38,8 @@ public sealed interface PeerMessage extends Encodable
                     LockQuery _,
                     NewViews _,
                     Rejoin _,
+                    StandingQuery _,
+                    StandingReply _,
                     ViewQuery _ -> Lane.VIEWS;
             case HistoryQuery _, HistoryReply _ -> Lane.HISTORY;
         };
@@ -63,6 +67,8 @@ public sealed interface PeerMessage extends Encodable
             case BadSignature.TYPE -> BadSignature.readBody(in);
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
             case LeaderVote.TYPE -> LeaderVote.readBody(in);
+            case StandingQuery.TYPE -> StandingQuery.readBody(in);
+            case StandingReply.TYPE -> StandingReply.readBody(in);
             case LaneProbe.TYPE -> LaneProbe.readBody(in);
             case CheckpointsWanted.TYPE -> CheckpointsWanted.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");

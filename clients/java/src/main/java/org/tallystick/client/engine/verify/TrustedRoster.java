@@ -12,9 +12,10 @@ import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.LeafVotes;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
@@ -25,7 +26,9 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ToClient;
 
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
 public final class TrustedRoster {
@@ -35,8 +38,8 @@ public final class TrustedRoster {
     private final ProofCache proofs;
     private final UnaryOperator<Roster> latest;
     private final Consumer<Roster> onGroupsAdded;
-    private final NavigableMap<Integer, Topic> topicsByFirstPartition = new TreeMap<>();
-    private final NavigableMap<Integer, Topic> unconfirmedTopics = new TreeMap<>();
+    private final NavigableMap<Integer, TopicLayout> topicsByFirstPartition = new TreeMap<>();
+    private final NavigableMap<Integer, TopicLayout> unconfirmedTopics = new TreeMap<>();
     private final Map<Integer, RecoveryBases> recoveryByGroup = new HashMap<>(0);
     private Roster roster;
     private Verifier verifier;
@@ -99,13 +102,13 @@ public final class TrustedRoster {
     }
 
     /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
-    public void learnHosts(Topic topic) {
+    public void learnHosts(TopicLayout topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
         hostedFrom = hostedTo;
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
-    public void learnUnconfirmedHosts(Topic topic) {
+    public void learnUnconfirmedHosts(TopicLayout topic) {
         unconfirmedTopics.put(topic.firstPartition(), topic);
     }
 
@@ -130,7 +133,7 @@ public final class TrustedRoster {
     }
 
     private void noteHost(int partition, int group) {
-        Topic topic = topicsByFirstPartition.floorEntry(partition).getValue();
+        TopicLayout topic = topicsByFirstPartition.floorEntry(partition).getValue();
         if (topic.groups().size() == 1) {
             Integer next = topicsByFirstPartition.higherKey(partition);
             hostedFrom = topic.firstPartition();
@@ -139,12 +142,12 @@ public final class TrustedRoster {
         }
     }
 
-    private static int hostAmong(NavigableMap<Integer, Topic> topics, int partition) {
-        Map.Entry<Integer, Topic> nearest = topics.floorEntry(partition);
+    private static int hostAmong(NavigableMap<Integer, TopicLayout> topics, int partition) {
+        Map.Entry<Integer, TopicLayout> nearest = topics.floorEntry(partition);
         if (nearest == null) {
             return -1;
         }
-        Topic topic = nearest.getValue();
+        TopicLayout topic = nearest.getValue();
         int index = partition - topic.firstPartition();
         return index < topic.partitionCount() ? topic.groupOf(index) : -1;
     }
@@ -181,6 +184,32 @@ public final class TrustedRoster {
     public VerifiedRange verify(CertifiedRange range) throws InvalidProofException {
         verifier.verify(range);
         return new VerifiedRange(range, viewOf(range));
+    }
+
+    /**
+     * P10: checks the proof of one topic. Returns null if the topic takes a replay of the governance log: if the proof rests on a retired
+     * key, is from before a recovery, or names a group that the roster lacks.
+     *
+     * @param recovery the last of group 0 that the proof's sender names
+     */
+    public @Nullable PlacementProof verify(ToClient.Placed shown, String topic, int recovery)
+            throws InvalidProofException {
+        PlacementProof proof = shown.proof();
+        if (proof == null || retiredKeys.vouchFor(shown, GroupTree.ROOT)) {
+            return null;
+        }
+        InvalidProofException.check(proof.placement().topic().equals(topic), "the proof is for another topic");
+        proof.verify(verifier);
+        CertifiedHeader stating = proof.checkpoint().batch();
+        boolean isKept = LeaderSchedule.recoveryOf(viewOf(stating))
+                        >= Math.max(recovery, recoveryOf(GroupTree.ROOT).number())
+                && !mayBeLost(stating.certificate());
+        return isKept
+                        && proof.placement().firstIndex() == 0
+                        && proof.placement().groups().stream()
+                                .allMatch(group -> group < roster.groups().size())
+                ? proof
+                : null;
     }
 
     /** See {@link RetiredKeys} for why that matters. */
