@@ -62,7 +62,7 @@ final class BeatDetector {
         for (Peer peer : usual.others()) {
             long overdueMicros = overdueMicros(peer, quorumHeardAt);
             missed |= overdueMicros > allowedMicros ? 1L << peer.member : 0;
-            doubted |= overdueMicros > allowedMicros / 2 ? 1L << peer.member : 0;
+            doubted |= overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
         }
         // A client pings its member before it leaves, so it is told sooner.
         if (doubted != before) {
