@@ -32,6 +32,8 @@ public final class Heartbeats {
     private long number;
     private boolean saidFit;
     private long saidAccused;
+    private long saidMissed;
+    private long saidStrainMicros;
 
     public Heartbeats(
             Environment env,
@@ -60,9 +62,12 @@ public final class Heartbeats {
         certified.set(Catalog.GOVERNANCE_PARTITION, height);
     }
 
-    /** An accusation, or this node's stepping down, does not wait for the next heartbeat. */
+    /** An accusation, a missed member, a change in this node's fitness, or a beat that it owes does not wait for the next heartbeat. */
     public boolean hasNews() {
-        return (peers.accused() & ~saidAccused) != 0 || (saidFit && !peers.claimsToBeFit());
+        return (peers.accused() & ~saidAccused) != 0
+                || (peers.beats.missed() & ~saidMissed) != 0
+                || saidFit != peers.claimsToBeFit()
+                || env.now() >= peers.beats.beatDueAt();
     }
 
     /** A peer may be waiting for the signatures of a recovery, and asks for no survey while it hears this node. */
@@ -70,7 +75,8 @@ public final class Heartbeats {
         peers.others().forEach(peer -> peer.wantsSurvey |= peer.heartbeatNumber > 0);
     }
 
-    public void send() {
+    /** @param isDue false for one that only brings news */
+    public void send(boolean isDue) {
         if (core.recovery().isHalted()) {
             return;
         }
@@ -78,6 +84,10 @@ public final class Heartbeats {
         long accused = peers.accused();
         saidFit = isFit;
         saidAccused = accused;
+        saidMissed = peers.beats.missed();
+        peers.beats.onHeartbeatSent();
+        // A beat often follows a sync at once, when the strain is at its lowest.
+        saidStrainMicros = Math.max(strain.micros(), isDue ? 0 : saidStrainMicros);
         number++;
         var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
         core.onSendingHeartbeat(number);
@@ -95,8 +105,9 @@ public final class Heartbeats {
             }
             var opinion = new Heartbeat.Opinion(
                     accused,
+                    saidMissed,
                     peers.isLeaving,
-                    strain.micros(),
+                    saidStrainMicros,
                     queueMicros,
                     env.now(),
                     env.now() + peer.clockOffsetMicros,
@@ -165,6 +176,7 @@ public final class Heartbeats {
         peer.missesThisNode = heartbeat.wantsSurvey() && (heartbeat.opinion().accused() >> env.self() & 1) != 0;
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), env.now());
+        peers.onOpinionHeard();
         Heartbeat.Fitness fitness = heartbeat.opinion().fitness();
         peer.hasRoom = fitness.hasRoom();
         peer.wallAheadMillis =
