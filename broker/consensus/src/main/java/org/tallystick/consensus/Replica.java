@@ -54,6 +54,7 @@ import org.tallystick.consensus.health.Shortage;
 import org.tallystick.consensus.health.ShutdownProgress;
 import org.tallystick.consensus.health.Strain;
 import org.tallystick.consensus.health.UsualDelay;
+import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.intake.Backlog;
@@ -114,6 +115,7 @@ public final class Replica {
 
     // Health.
     private final SendInterval sendInterval;
+    private final Waves waves;
     private final DiskState disk;
     private final FlushTimer flushes;
     private final Strain strain;
@@ -180,9 +182,10 @@ public final class Replica {
                 new LostGovernance(seat, partitions.catalog(), core.recovery().governanceLostIn());
 
         sendInterval = new SendInterval(tuning.paceMicros());
+        waves = new Waves(clock, seat.member(), sendInterval::micros);
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
-        flushes = new FlushTimer(clock, core, disk, strain, sendInterval);
+        flushes = new FlushTimer(clock, core, disk, strain, waves);
         var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
@@ -197,7 +200,7 @@ public final class Replica {
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
-        relays = new RelaySender(env, sendInterval, lanes);
+        relays = new RelaySender(env, waves, lanes);
         requests = new Requests(
                 env,
                 partitions,
@@ -221,8 +224,7 @@ public final class Replica {
 
         requestTimers = new RequestTimers(
                 env, backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
-        proposer =
-                new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval, lanes);
+        proposer = new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, waves, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
@@ -305,6 +307,7 @@ public final class Replica {
             case BadSignature _ -> {}
             case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {
+                proposer.onPeersProposal(sender);
                 catchUp.onProposal(proposal);
                 for (Proposal.Entry entry : proposal.entries()) {
                     partitions.ifHosted(entry.batch().partition(), in -> locks.onProposed(sender, in, entry.view()));
@@ -446,9 +449,20 @@ public final class Replica {
         long next = Math.min(nextTickAt(), proposer.nextProposalAt());
         next = Math.min(next, relays.sendIfDue());
         next = Math.min(next, flushes.flushIfDue());
+        next = Math.min(next, waves.slicesWaitUntil());
         sendInterval.onTurnEnded(next);
         strain.onTurnEnded(next);
         return next;
+    }
+
+    /** True if the next turn is due within one wave's interval, and no slice that arrives meanwhile could go on any sooner. */
+    public boolean isBetweenWaves() {
+        return waves.slicesWaitUntil() != Long.MAX_VALUE;
+    }
+
+    /** See {@link Core#isSettled}. */
+    public boolean isSettled(Statement.Vote vote) {
+        return core.isSettled(vote);
     }
 
     private long nextTickAt() {

@@ -410,6 +410,10 @@ final class MemoryGroup {
 
         private final EnvelopeSigner envelopeSigner;
         private long wakeAt = Long.MAX_VALUE;
+        private @Nullable Runnable endOfSync;
+
+        /** Messages to a host that is down are lost, but its own sync ends once it runs again. */
+        private boolean hasMissedEndOfSync;
 
         Host(int member, RecoveredState disk) {
             super(new Seat(roster, 0, member), newInspector(member));
@@ -479,7 +483,12 @@ final class MemoryGroup {
         }
 
         private void takeTurn(Runnable input) {
+            hasMissedEndOfSync |= !isUp && input.equals(endOfSync);
             if (isUp) {
+                if (hasMissedEndOfSync) {
+                    hasMissedEndOfSync = false;
+                    later(0, Objects.requireNonNull(endOfSync));
+                }
                 replica.setTime(now, wallMillis() + clockErrorMillis);
                 input.run();
                 long next = replica.finishTurn();
@@ -506,11 +515,12 @@ final class MemoryGroup {
 
         @Override
         public void flush(Flush flush) {
-            later(syncMicros, () -> {
+            endOfSync = () -> {
                 List<Envelope> envelopes = envelopeSigner.syncAndSign(flush);
                 envelopes.forEach(this::broadcast);
                 replica.onFlushed(envelopes);
-            });
+            };
+            later(syncMicros, endOfSync);
         }
 
         @Override

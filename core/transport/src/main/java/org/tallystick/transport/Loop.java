@@ -51,6 +51,12 @@ public final class Loop implements Executor {
         }
     }
 
+    /** Like {@link #execute}, but a busy loop does not put it off. For a task that comes seldom, and that many wait for. */
+    public void executePromptly(Runnable task) {
+        execute(task);
+        coalescer.endSleep();
+    }
+
     public Future<?> schedule(Runnable task, long delayMicros) {
         try {
             return eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);

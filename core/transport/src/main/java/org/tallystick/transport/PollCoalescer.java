@@ -7,6 +7,7 @@ import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a much-woken loop look at its sockets and tasks at intervals, as a network card moderates its interrupts. Waking a
@@ -29,6 +30,7 @@ final class PollCoalescer implements IoHandler {
     private long events;
     private boolean isMuchWoken;
     private boolean staysAwake;
+    private volatile @Nullable Thread sleeper;
 
     PollCoalescer(IoHandler sockets, long intervalNanos) {
         this(sockets, intervalNanos, System::nanoTime, LockSupport::parkNanos);
@@ -47,12 +49,22 @@ final class PollCoalescer implements IoHandler {
         staysAwake = true;
     }
 
+    /** Any thread may call this, after it has given the loop a task. */
+    void endSleep() {
+        LockSupport.unpark(sleeper);
+    }
+
     @Override
     public int run(IoHandlerContext context) {
         long nowNanos = clockNanos.getAsLong();
         long restNanos = polledNanos + intervalNanos - nowNanos;
-        if (isMuchWoken && restNanos > 0 && !staysAwake && context.canBlock()) {
-            sleepNanos.accept(restNanos);
+        if (isMuchWoken && restNanos > 0 && !staysAwake) {
+            // It is set before the tasks are looked at, so whoever adds one afterwards will see it.
+            sleeper = Thread.currentThread();
+            if (context.canBlock()) {
+                sleepNanos.accept(restNanos);
+            }
+            sleeper = null;
             nowNanos = clockNanos.getAsLong();
         }
         staysAwake = false;

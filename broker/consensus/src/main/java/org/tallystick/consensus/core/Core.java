@@ -392,6 +392,11 @@ public final class Core {
         return peers.isCurrent() && !partition.hasForgotten() && notAhead + 1 >= seat.quorum();
     }
 
+    /** True if the vote would change nothing, whoever cast it. */
+    public boolean isSettled(Statement.Vote vote) {
+        return ordering.isSettled(vote);
+    }
+
     public boolean hasRoomToPropose(long windowBytes) {
         return shared.eligibility().isDiskVouchedFor() && rounds.hasRoomToPropose(seat.member(), windowBytes);
     }

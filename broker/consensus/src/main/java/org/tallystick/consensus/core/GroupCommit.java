@@ -108,6 +108,15 @@ public final class GroupCommit {
         return !statements.isEmpty() || !voting.isEmpty();
     }
 
+    /** One bit for each member on whose bundles the next flush has a vote of this phase. */
+    public long proposersVotedFor(Phase phase) {
+        long proposers = 0;
+        for (Round round : voting) {
+            proposers |= round.hasOwnVote(phase) ? 1L << round.proposer : 0;
+        }
+        return proposers;
+    }
+
     /** True if the next flush will send an envelope. */
     public boolean hasNews() {
         return hasStatements() || owesCounter;

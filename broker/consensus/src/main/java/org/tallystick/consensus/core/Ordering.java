@@ -106,14 +106,19 @@ final class Ordering {
         advance(round);
     }
 
+    boolean isSettled(Statement.Vote vote) {
+        Round round = rounds.get(vote.bundle());
+        return round == null
+                ? rounds.wasFinished(vote.bundle())
+                : round.voteCount(vote.phase()).isFull();
+    }
+
     /** The vote is the envelope's statement at {@code index}. */
     void onVote(Statement.Vote vote, Envelope envelope, int index) {
-        Round round = rounds.get(vote.bundle());
-        if (round == null
-                ? rounds.wasFinished(vote.bundle())
-                : round.voteCount(vote.phase()).isFull()) {
+        if (isSettled(vote)) {
             return;
         }
+        Round round = rounds.get(vote.bundle());
         var signed = new SignedVote(vote.leaves(), envelope.proofOf(index));
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);

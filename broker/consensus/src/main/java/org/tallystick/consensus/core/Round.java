@@ -70,6 +70,10 @@ final class Round {
         return isFirst;
     }
 
+    boolean hasOwnVote(Phase phase) {
+        return !unsaid[phase.ordinal()].isEmpty();
+    }
+
     Optional<Statement.Vote> takeOwnVote(Phase phase) {
         BitSet leaves = unsaid[phase.ordinal()];
         if (leaves.isEmpty()) {

@@ -10,8 +10,8 @@ public final class Timings {
 
     // The pace of work.
 
-    /** Under load, the least time between two proposals, relays or envelopes. Each costs every peer a wake-up. */
-    public static final long PACE_MICROS = 3 * MILLISECOND;
+    /** Under load, the least time between two waves. Each costs a node three syncs and their envelopes, however little is in it. */
+    public static final long PACE_MICROS = 8 * MILLISECOND;
 
     /** While work waits, the timers are looked at this often. No delay below it can be told from another. */
     public static final long TICK_MICROS = 20 * MILLISECOND;

@@ -64,6 +64,14 @@ public final class CheckpointSchedule {
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
+    /** True if nobody waits for the partition's next checkpoint. */
+    public boolean isRoutine(Partition partition) {
+        long governanceHeight = partitions.governanceHeightToPropose();
+        return !isWanted(partition)
+                && !checkpoints.isCalledFor(partition, env.wallMillis(), governanceHeight)
+                && !partition.chain.sequences().hasEndedRows(governanceHeight);
+    }
+
     /**
      * Liars may hold a lock on a batch that this replica has let go of, and no share or rate can refuse a lock. Any later certificate makes
      * it void, so a checkpoint is wanted if none comes. Otherwise they could save one up in every idle partition, and show them all when they liked (P9).

@@ -3,18 +3,18 @@ package org.tallystick.consensus.health;
 import org.tallystick.consensus.env.Clock;
 
 /**
- * The time between two proposals, relays or envelopes under load. Each costs the group system calls, wake-ups and
+ * The time between two {@link Waves waves} under load. Each costs the group system calls, wake-ups and
  * signature checks however little is in it, so a node that is short of CPU sends fewer and fuller ones. It can tell that
  * it is by how late its turns begin.
  */
 public final class SendInterval {
-    private static final long TIMES_LATENESS = 8;
+    private static final long TIMES_LATENESS = 16;
 
     /** A busy replica is this late with cores to spare, since timers fall due during its own turns. */
     private static final long USUAL_LATENESS_MICROS = 500;
 
     private static final long MAX_STRETCH = 3;
-    private static final long STEP_MICROS = 1_000;
+    private static final long STEP_MICROS = 2_000;
 
     /** A collector's pause says nothing about the load. */
     private static final long MAX_SAMPLE_MICROS = 4_000;

@@ -17,7 +17,7 @@ import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.PerPartition;
-import org.tallystick.consensus.health.SendInterval;
+import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.governance.Enactment;
@@ -28,7 +28,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.rate.TokenBucket;
 import org.tallystick.ledger.roster.Seat;
 
 /** The leader's part: closes a batch for each partition that has something waiting, and proposes them as one bundle. */
@@ -52,9 +51,13 @@ public final class Proposer {
     /** Ready but for {@link Core#ensureViewSigned}. */
     private final List<Partition> unsynced = new ArrayList<>();
 
-    private final TokenBucket bucket;
+    private final Waves waves;
     private final LaneQueues lanes;
     private final long windowBytes;
+    private final RoutineCheckpoints routine;
+
+    /** True if the last proposal had no room for all that waited. The rest follows at once. */
+    private boolean hasOverflowed;
 
     public Proposer(
             Environment env,
@@ -64,7 +67,7 @@ public final class Proposer {
             CheckpointSchedule checkpointSchedule,
             Pacemaker pacemaker,
             DiskState disk,
-            SendInterval sendInterval,
+            Waves waves,
             LaneQueues lanes) {
         this.env = env;
         this.lanes = lanes;
@@ -75,17 +78,36 @@ public final class Proposer {
         this.checkpointSchedule = checkpointSchedule;
         this.pacemaker = pacemaker;
         this.disk = disk;
-        this.bucket = new TokenBucket(sendInterval::micros, 2);
+        this.waves = waves;
+        this.routine = new RoutineCheckpoints(env.clock(), this::makeReady);
         this.windowBytes = Rounds.windowBytes(env.tuning().uncertifiedBytes());
     }
 
     public void consider(Partition partition) {
-        if (partition.mayPropose()
-                && partition.isKnownToAQuorum()
-                && !backlogs.of(partition).isReady
-                && (hasRecordsToPropose(partition)
-                        || partition.inherited() != null
-                        || checkpointSchedule.mayPropose(partition, partitions.governanceHeightToPropose()))) {
+        if (!partition.mayPropose() || !partition.isKnownToAQuorum() || backlogs.of(partition).isReady) {
+            return;
+        }
+        if (hasRecordsToPropose(partition)
+                || partition.inherited() != null
+                || takesCheckpointNow(partition, partitions.governanceHeightToPropose(), false)) {
+            makeReady(partition);
+        }
+    }
+
+    /** One that nobody waits for is put off until its turn. */
+    private boolean takesCheckpointNow(Partition partition, long governanceHeight, boolean isItsTurn) {
+        if (!checkpointSchedule.mayPropose(partition, governanceHeight)) {
+            return false;
+        }
+        boolean isPutOff = !isItsTurn && checkpointSchedule.isRoutine(partition);
+        if (isPutOff) {
+            routine.add(partition);
+        }
+        return !isPutOff;
+    }
+
+    private void makeReady(Partition partition) {
+        if (!backlogs.of(partition).isReady) {
             backlogs.of(partition).isReady = true;
             ready.add(partition);
         }
@@ -96,15 +118,29 @@ public final class Proposer {
         unsynced.clear();
     }
 
-    /** Proposes at once after a quiet spell, and otherwise at the set pace. */
+    /** Proposes at once after a quiet spell, and otherwise with the next wave. */
     public void proposeIfDue() {
-        if (env.now() >= nextProposalAt()) {
+        routine.releaseIfDue();
+        if (env.now() >= readyDueAt()) {
+            routine.releaseSome();
             propose();
         }
     }
 
     public long nextProposalAt() {
-        return ready.isEmpty() || !canPropose() ? Long.MAX_VALUE : Math.max(env.now(), bucket.nextAt());
+        return Math.min(readyDueAt(), routine.dueAt());
+    }
+
+    private long readyDueAt() {
+        if (ready.isEmpty() || !canPropose()) {
+            return Long.MAX_VALUE;
+        }
+        return hasOverflowed ? env.now() : waves.nextProposalAt();
+    }
+
+    public void onPeersProposal(int member) {
+        waves.onProposal(member);
+        routine.onPeersProposal();
     }
 
     /**
@@ -130,7 +166,7 @@ public final class Proposer {
 
     private void propose() {
         var entries = new ArrayList<Proposal.Entry>();
-
+        hasOverflowed = false;
         int bytes = 0;
         while (!ready.isEmpty()
                 && entries.size() < Limits.MAX_BUNDLE_LEAVES
@@ -144,12 +180,12 @@ public final class Proposer {
             Proposal.Entry entry = partition.mayPropose() ? nextEntry(partition) : null;
             if (entry != null) {
                 entries.add(entry);
-
                 bytes += entry.batch().sizeBytes();
             }
         }
         if (!entries.isEmpty()) {
-            bucket.spend(env.now());
+            hasOverflowed |= !ready.isEmpty();
+            waves.onProposal(env.self());
             core.propose(entries);
             lanes.onProposed(bytes);
         }
@@ -185,7 +221,7 @@ public final class Proposer {
         int epoch = core.epochs().at(governanceHeight);
         int level = partitions.catalog().levelFor(partition.id, governanceHeight);
         long checkpointMillis = core.checkpoints().timeFor(partition, env.wallMillis());
-        Checkpoint checkpoint = checkpointSchedule.mayPropose(partition, governanceHeight)
+        Checkpoint checkpoint = takesCheckpointNow(partition, governanceHeight, routine.takeTurn(partition))
                 ? core.checkpoints()
                         .next(
                                 partition,
@@ -269,6 +305,7 @@ public final class Proposer {
                                 || mustBeApart(chosen.getFirst(), next.submission()))) {
                     chosen.forEach(served ->
                             sendToBack(partition, served.header().publisher().rowOwner()));
+                    hasOverflowed = true;
                     return chosen;
                 }
                 chosen.add(next.submission());

@@ -5,11 +5,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.LaneQueues;
-import org.tallystick.consensus.health.SendInterval;
+import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.rate.TokenBucket;
 
 /** Gathers the slices bound for each peer, so that they share packets. */
 public final class RelaySender {
@@ -19,14 +18,14 @@ public final class RelaySender {
     /** Two lists for each member: the ordinary slices, then the late ones. */
     private final List<List<Submission>> waiting;
 
-    private boolean hasWaiting;
-    private final TokenBucket bucket;
+    private long waitingSince = Long.MAX_VALUE;
+    private final Waves waves;
     private final LaneQueues lanes;
 
-    public RelaySender(Environment env, SendInterval sendInterval, LaneQueues lanes) {
+    public RelaySender(Environment env, Waves waves, LaneQueues lanes) {
         this.env = env;
         this.lanes = lanes;
-        bucket = new TokenBucket(sendInterval::micros, 2);
+        this.waves = waves;
         waiting = IntStream.range(0, 2 * env.seat().size())
                 .<List<Submission>>mapToObj(_ -> new ArrayList<>())
                 .toList();
@@ -39,7 +38,7 @@ public final class RelaySender {
     void send(int member, Submission submission, boolean isLate) {
         if (member != env.self()) {
             waiting.get(2 * member + (isLate ? 1 : 0)).add(submission);
-            hasWaiting = true;
+            waitingSince = Math.min(waitingSince, env.now());
         }
     }
 
@@ -58,10 +57,10 @@ public final class RelaySender {
 
     /** Returns when to call again. */
     public long sendIfDue() {
-        if (!hasWaiting) {
+        if (waitingSince == Long.MAX_VALUE) {
             return Long.MAX_VALUE;
         }
-        long dueAt = bucket.nextAt();
+        long dueAt = waves.nextRelayAt(waitingSince);
         if (env.now() < dueAt) {
             return dueAt;
         }
@@ -69,8 +68,8 @@ public final class RelaySender {
             sendAll(member, waiting.get(2 * member), false);
             sendAll(member, waiting.get(2 * member + 1), true);
         }
-        hasWaiting = false;
-        bucket.spend(env.now());
+        waitingSince = Long.MAX_VALUE;
+        waves.onRelayed();
         return Long.MAX_VALUE;
     }
 

@@ -21,14 +21,21 @@ public final class Flusher {
     private final EnvelopeSigner signer;
     private final Platform platform;
     private final ReplicaQueue results;
+    private final SurplusVotes surplusVotes;
     private final StageTimes stageTimes;
     private final Counter slowSyncs;
     private final Counter signed;
     private volatile long askedAtMicros = IDLE;
 
-    Flusher(EnvelopeSigner signer, Platform platform, StageTimes stageTimes, MeterRegistry meters) {
+    Flusher(
+            EnvelopeSigner signer,
+            Platform platform,
+            SurplusVotes surplusVotes,
+            StageTimes stageTimes,
+            MeterRegistry meters) {
         this.stageTimes = stageTimes;
         this.signer = signer;
+        this.surplusVotes = surplusVotes;
         this.platform = platform;
         results = platform.newInbox();
         signed = meters.counter("signatures.made");
@@ -62,6 +69,7 @@ public final class Flusher {
         stageTimes.record(Stage.SYNC, tookMicros);
         slowSyncs.increment(tookMicros > SLOW_MICROS ? 1 : 0);
         signed.increment(envelopes.size());
+        envelopes.forEach(surplusVotes::count);
         envelopes.forEach(platform.peers()::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
     }

@@ -23,11 +23,13 @@ import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -80,6 +82,7 @@ public final class NodeAssembly {
     private final StageTimes stageTimes;
     private final SliceTracer tracer;
     private final Sampler peerMessages;
+    private final SurplusVotes surplusVotes;
     private final Flusher flusher;
     private final HistoryServer history;
     private final PeerReadPool peerReads;
@@ -120,8 +123,13 @@ public final class NodeAssembly {
         stageTimes = new StageTimes(meters, platform::dateMillis);
         tracer = new SliceTracer(seat.size(), platform::nowMicros, platform::dateMillis, stageTimes);
         peerMessages = new Sampler(platform::nowMicros);
+        surplusVotes = new SurplusVotes(seat.size(), seat.quorum());
         flusher = new Flusher(
-                new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, stageTimes, meters);
+                new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()),
+                platform,
+                surplusVotes,
+                stageTimes,
+                meters);
         history = new HistoryServer(store, platform.rosters(), observer::onDamagedRead);
         peerReads = new PeerReadPool(seat.size(), history, platform);
         diskSpace = new DiskSpaceMonitor(platform, observer, meters);
@@ -158,7 +166,18 @@ public final class NodeAssembly {
         governanceHeightOwed = replica.governanceHeightOwed();
         vouchesUntil = replica.vouchesUntil();
         serving.finishTurn();
+        surplusVotes.review(replica::isSettled, platform.nowMicros());
         return dueMicros;
+    }
+
+    /**
+     * Returns true if a peer's message need not be inspected yet, and probably never. Any thread may call this.
+     *
+     * @param inspectLater is run on the replica's thread if it must be after all, so it should only hand that work over
+     */
+    public boolean setsAside(int sender, PeerMessage message, Runnable inspectLater) {
+        return message instanceof Envelope envelope
+                && surplusVotes.setAside(sender, envelope, platform.nowMicros(), inspectLater);
     }
 
     /** Passes on a peer's message that the {@link #inspector} has accepted. Any thread may call this. */
@@ -171,10 +190,13 @@ public final class NodeAssembly {
             });
             return;
         }
+        boolean mayWait = inspected.message() instanceof Envelope envelope
+                ? !surplusVotes.count(envelope)
+                : inspected.message() instanceof Relay;
         long queuedAt = platform.nowMicros();
         boolean isSample = peerMessages.picks();
-        sendersInbox.add(replica -> {
-            if (isSample) {
+        Consumer<Replica> input = replica -> {
+            if (isSample && !mayWait) {
                 stageTimes.record(Stage.PEER_INBOX, platform.nowMicros() - queuedAt);
             }
             if (inspected.message() instanceof Proposal proposal) {
@@ -182,7 +204,12 @@ public final class NodeAssembly {
                 replica.onProposalWaited(inspected.sender(), platform.nowMicros() - queuedAt);
             }
             replica.onPeerMessage(inspected);
-        });
+        };
+        if (mayWait) {
+            sendersInbox.addWithoutHurry(input);
+        } else {
+            sendersInbox.add(input);
+        }
     }
 
     /** What a node of a child group gets when it asks for the governance log. It reads the disk. */

@@ -28,7 +28,7 @@ public final class SubmissionQueue {
         }
         int bytes = slice.submission().sizeBytes();
         waitingBytes.addAndGet(bytes);
-        inbox.add(replica -> {
+        inbox.addWithoutHurry(replica -> {
             waitingBytes.addAndGet(-bytes);
             first.accept(replica);
             replica.onSubmission(slice);

@@ -117,7 +117,7 @@ public final class ClientPort implements Acceptor {
 
         @Override
         public void execute(Runnable task) {
-            loop.execute(task);
+            loop.executePromptly(task);
         }
 
         @Override

@@ -114,7 +114,7 @@ public final class InboundPeers implements Acceptor {
             senders.forEach((member, sender) ->
                     sender.links.put(lane, new InboundLink(lane, loops.forReceiving(member, lane), replica)));
         }
-        receiver = interceptor.apply(this::inspect);
+        receiver = interceptor.apply(this::inspectIfNeeded);
     }
 
     /** Room for every lane of every peer, for the child groups' nodes, for each one's replacement, and for further descendants. */
@@ -215,6 +215,13 @@ public final class InboundPeers implements Acceptor {
             reject(member, "checking it failed, which is a bug in this node", e);
         }
         sender(member).link(lane).charge(frameBytes);
+    }
+
+    private void inspectIfNeeded(int member, PeerMessage message) {
+        Loop loop = sender(member).link(message.lane()).loop;
+        if (!assembly.setsAside(member, message, () -> loop.execute(() -> inspect(member, message)))) {
+            inspect(member, message);
+        }
     }
 
     private void inspect(int member, PeerMessage message) {

@@ -9,8 +9,9 @@ import org.tallystick.transport.Transport;
 /** The network threads that face peers, and which traffic runs on which. Votes share a thread with nothing else. */
 public final class PeerLoops implements AutoCloseable {
     private final List<Transport> all = new ArrayList<>();
-    private final Transport votesIn = start("votes-in", 1);
-    private final Transport votesOut = start("votes-out", 1);
+    /** A node sends its votes just when its peers' arrive, so on one thread they share a wake-up. */
+    private final Transport votes = start("votes", 1);
+
     private final Transport dataOut = start("data-out", 1);
     private final Transport views = start("views", 1);
     private final Transport historyOut = start("history-out", 1);
@@ -20,7 +21,7 @@ public final class PeerLoops implements AutoCloseable {
 
     public PeerLoops(int self, int dataThreads) {
         this.self = self;
-        // A peer's proposals and relays come on the same beat, so on one thread they cost one wake-up.
+        // A wave's proposals come together, so on few threads they cost few wake-ups.
         dataIn = start("data-in", dataThreads);
         // A node that is catching up gets as history all that it would otherwise get as proposals.
         historyIn = start("history-in", dataThreads);
@@ -33,7 +34,7 @@ public final class PeerLoops implements AutoCloseable {
 
     Transport forSending(Lane lane) {
         return switch (lane) {
-            case VOTES -> votesOut;
+            case VOTES -> votes;
             case PROPOSALS, REQUESTS -> dataOut;
             case VIEWS -> views;
             case HISTORY -> historyOut;
@@ -42,7 +43,7 @@ public final class PeerLoops implements AutoCloseable {
 
     Loop forReceiving(int sender, Lane lane) {
         List<Loop> loops = switch (lane) {
-            case VOTES -> votesIn.loops();
+            case VOTES -> votes.loops();
             case PROPOSALS, REQUESTS -> dataIn.loops();
             case VIEWS -> views.loops();
             case HISTORY -> historyIn.loops();

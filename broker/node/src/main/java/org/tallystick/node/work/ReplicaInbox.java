@@ -24,7 +24,7 @@ public final class ReplicaInbox implements ReplicaQueue {
     final @Nullable Lane lane;
 
     private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();
-    private final Runnable wakeReplica;
+    private final ReplicaThread thread;
     private final Runnable whenEmpty;
     private final LongSupplier nanos;
     private final ProcessorTime processor;
@@ -32,21 +32,27 @@ public final class ReplicaInbox implements ReplicaQueue {
 
     ReplicaInbox(
             @Nullable Lane lane,
-            Runnable wakeReplica,
+            ReplicaThread thread,
             Runnable whenEmpty,
             LongSupplier nanos,
             ProcessorTime processor) {
         this.processor = processor;
         this.lane = lane;
         this.nanos = nanos;
-        this.wakeReplica = wakeReplica;
+        this.thread = thread;
         this.whenEmpty = whenEmpty;
     }
 
     @Override
     public void add(Consumer<Replica> input) {
         inputs.add(input);
-        wakeReplica.run();
+        thread.onInput(true);
+    }
+
+    @Override
+    public void addWithoutHurry(Consumer<Replica> input) {
+        inputs.add(input);
+        thread.onInput(false);
     }
 
     /** Drops all that waits. The inbox is then reported as emptied, as if the replica had taken it. */

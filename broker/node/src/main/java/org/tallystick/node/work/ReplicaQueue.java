@@ -9,6 +9,11 @@ import org.tallystick.consensus.Replica;
 public interface ReplicaQueue {
     void add(Consumer<Replica> input);
 
+    /** Like {@link #add}, but it does not wake that thread {@link Replica#isBetweenWaves between waves}. */
+    default void addWithoutHurry(Consumer<Replica> input) {
+        add(input);
+    }
+
     /** Has the replica's thread run {@code look} at intervals. One waits at most, so none pile up while that thread is stuck. */
     default void poll(Worker timer, Duration gap, Consumer<Replica> look) {
         var isWaiting = new AtomicBoolean();

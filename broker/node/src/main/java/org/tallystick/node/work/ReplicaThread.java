@@ -23,12 +23,15 @@ public final class ReplicaThread implements AutoCloseable {
     /** So many turns in a row may begin at once, which is about what a lone message takes from publish to delivery. */
     private static final int BURST_TURNS = 24;
 
+    /** Beyond those, a turn begins at most this often, because waking costs more than most inputs do. */
+    private static final long LEAST_GAP_MICROS = NodeDurations.TURN_MICROS / 4;
+
     /** See {@code NodeAssembly.turn}. */
     public interface Turn {
         long take(Consumer<Replica> inputs);
     }
 
-    private final TokenBucket tokenBucket = new TokenBucket(() -> NodeDurations.TURN_MICROS, BURST_TURNS);
+    private final TokenBucket tokenBucket = new TokenBucket(() -> LEAST_GAP_MICROS, BURST_TURNS);
     private final LongSupplier nanos;
     private final ProcessorTime processor;
     private final long startNanos;
@@ -39,6 +42,9 @@ public final class ReplicaThread implements AutoCloseable {
     private volatile @Nullable Thread thread;
     private volatile boolean isAsleep;
     private volatile boolean isStopping;
+    private volatile boolean hasUrgentInput;
+    private volatile boolean isBetweenWaves;
+    private @Nullable Replica served;
     private boolean isBehind;
     private int voters;
     private int votersWaiting;
@@ -74,7 +80,7 @@ public final class ReplicaThread implements AutoCloseable {
     }
 
     private ReplicaInbox add(@Nullable Lane lane, Runnable whenEmpty) {
-        var inbox = new ReplicaInbox(lane, this::wake, whenEmpty, nanos, processor);
+        var inbox = new ReplicaInbox(lane, this, whenEmpty, nanos, processor);
         inboxes.add(inbox);
         return inbox;
     }
@@ -122,6 +128,8 @@ public final class ReplicaThread implements AutoCloseable {
      */
     public void takeShares(Replica replica) {
         long forProposals = ReplicaInbox.SHARE_NANOS / (votersWaiting > voters / 3 ? 8 : 1);
+        served = replica;
+        hasUrgentInput = false;
         isBehind = false;
         processor.lapNanos();
         votersWaiting = 0;
@@ -139,10 +147,11 @@ public final class ReplicaThread implements AutoCloseable {
 
     /** How long to let input gather after a turn that has left none. */
     public long restMicros(long dueMicros) {
+        isBetweenWaves = served != null && served.isBetweenWaves();
         long now = nowMicros();
         long restMicros = Math.min(tokenBucket.nextAt(), dueMicros) - now;
         // A turn that a timer cut short must not run up a debt.
-        if (tokenBucket.nextAt() <= now + NodeDurations.TURN_MICROS) {
+        if (tokenBucket.nextAt() <= now + LEAST_GAP_MICROS) {
             tokenBucket.spend(now);
         }
         return restMicros;
@@ -157,7 +166,11 @@ public final class ReplicaThread implements AutoCloseable {
         isAsleep = false;
     }
 
+    /** Whether an input waits that is worth a turn. */
     public boolean hasInput() {
+        if (isBetweenWaves) {
+            return hasUrgentInput;
+        }
         for (ReplicaInbox inbox : inboxes) {
             if (!inbox.isEmpty()) {
                 return true;
@@ -166,8 +179,11 @@ public final class ReplicaThread implements AutoCloseable {
         return false;
     }
 
-    private void wake() {
-        if (isAsleep) {
+    void onInput(boolean isUrgent) {
+        if (isUrgent) {
+            hasUrgentInput = true;
+        }
+        if (isAsleep && (isUrgent || !isBetweenWaves)) {
             isAsleep = false;
             LockSupport.unpark(thread);
         }

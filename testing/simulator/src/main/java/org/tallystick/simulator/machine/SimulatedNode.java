@@ -200,7 +200,7 @@ final class SimulatedNode implements Platform, PeerSender {
                         && heartbeat.survey().askerBoot() == boot) {
                     audit.onSurvey(identity);
                 }
-                machine.behaviour().hear(from.member(), sent).forEach(message -> inspect(from, message));
+                machine.behaviour().hear(from.member(), sent).forEach(message -> inspectIfNeeded(from, message));
             }
         });
     }
@@ -211,6 +211,12 @@ final class SimulatedNode implements Platform, PeerSender {
         var identity = new PresentedIdentity(
                 owner.group(), owner.member(), known.keyEpoch(owner.group(), owner.member()), known);
         receive(owner, identity, ByteReader.decode(forBoot.apply(boot).encode(), PeerMessage::read));
+    }
+
+    private void inspectIfNeeded(SimulatedMachine from, PeerMessage message) {
+        if (!assembly.setsAside(from.member(), message, () -> after(0, () -> inspect(from, message)))) {
+            inspect(from, message);
+        }
     }
 
     private void inspect(SimulatedMachine from, PeerMessage message) {

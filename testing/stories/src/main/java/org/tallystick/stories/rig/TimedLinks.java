@@ -5,10 +5,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
@@ -54,7 +56,8 @@ final class TimedLinks implements PeerSender {
                 .filter(peer -> peer != machine.member)
                 .toList();
         Processor.TimedThread views = processor.newThread("views");
-        addThreads(processor.newThread("votes-in"), processor.newThread("votes-out"), Lane.VOTES);
+        Processor.TimedThread votes = processor.newThread("votes");
+        addThreads(votes, votes, Lane.VOTES);
         addThreads(processor.newThread("data-in"), processor.newThread("data-out"), Lane.PROPOSALS, Lane.REQUESTS);
         addThreads(views, views, Lane.VIEWS);
         addThreads(processor.newThread("history-in"), processor.newThread("history-out"), Lane.HISTORY);
@@ -157,10 +160,13 @@ final class TimedLinks implements PeerSender {
         private int stops;
         private long waitingBytes;
 
+        /** Only while it is being delivered. */
+        private @Nullable PeerMessage delivering;
+
         Inbound(int sender, Lane lane) {
             this.sender = sender;
             reader = Objects.requireNonNull(readers.get(lane));
-            inbox = node.newInbox(lane, this::onInboxEmpty);
+            inbox = node.newInbox(lane, this::onInboxEmpty, this::charging);
             pipe = new Pipe(rig.world, processor, reader);
         }
 
@@ -187,7 +193,7 @@ final class TimedLinks implements PeerSender {
                 return;
             }
             processor.charge(rig.prices.toInspect(message, bytes));
-            machine.liar.hear(sender, message).forEach(this::inspect);
+            machine.liar.hear(sender, message).forEach(this::inspectIfNeeded);
             boolean hadRoom = waitingBytes <= MAX_WAITING_BYTES;
             waitingBytes += bytes + MESSAGE_OVERHEAD_BYTES;
             if (hadRoom && waitingBytes > MAX_WAITING_BYTES) {
@@ -201,6 +207,12 @@ final class TimedLinks implements PeerSender {
                 resume();
             }
             waitingBytes = 0;
+        }
+
+        private void inspectIfNeeded(PeerMessage message) {
+            if (!node.assembly().setsAside(sender, message, () -> reader.after(0, () -> inspect(message)))) {
+                inspect(message);
+            }
         }
 
         void inspect(PeerMessage message) {
@@ -234,15 +246,21 @@ final class TimedLinks implements PeerSender {
         }
 
         private void deliver(InspectedMessage inspected) {
-            node.assembly()
-                    .deliver(
-                            inspected,
-                            input -> inbox.add(replica -> {
-                                if (!isIgnored()) {
-                                    processor.charge(rig.prices.toApply(inspected.message()));
-                                    input.accept(replica);
-                                }
-                            }));
+            delivering = inspected.message();
+            node.assembly().deliver(inspected, inbox);
+            delivering = null;
+        }
+
+        private Consumer<Replica> charging(Consumer<Replica> input) {
+            PeerMessage message = delivering;
+            return message == null
+                    ? input
+                    : replica -> {
+                        if (!isIgnored()) {
+                            processor.charge(rig.prices.toApply(message));
+                            input.accept(replica);
+                        }
+                    };
         }
 
         private void penalize() {

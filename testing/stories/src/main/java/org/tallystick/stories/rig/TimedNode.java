@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -196,14 +199,31 @@ final class TimedNode implements Platform, NodeObserver {
         }
     }
 
-    ReplicaQueue newInbox(Lane lane, Runnable whenEmpty) {
-        return handingOffTo(inboxes.newInbox(lane, whenEmpty));
+    /** @param charge runs when an input is added, and returns what the replica's thread is to run in its place */
+    ReplicaQueue newInbox(Lane lane, Runnable whenEmpty, UnaryOperator<Consumer<Replica>> charge) {
+        return handingOffTo(inboxes.newInbox(lane, whenEmpty), charge);
     }
 
-    private ReplicaQueue handingOffTo(ReplicaInbox inbox) {
-        return input -> processor.handOff(() -> {
-            inbox.add(input);
-            wake();
+    private ReplicaQueue handingOffTo(ReplicaInbox inbox, UnaryOperator<Consumer<Replica>> charge) {
+        return new ReplicaQueue() {
+            @Override
+            public void add(Consumer<Replica> input) {
+                handOff(inbox::add, charge.apply(input));
+            }
+
+            @Override
+            public void addWithoutHurry(Consumer<Replica> input) {
+                handOff(inbox::addWithoutHurry, charge.apply(input));
+            }
+        };
+    }
+
+    private void handOff(Consumer<Consumer<Replica>> inbox, Consumer<Replica> input) {
+        processor.handOff(() -> {
+            inbox.accept(input);
+            if (inboxes.hasInput()) {
+                wake();
+            }
         });
     }
 
@@ -235,14 +255,13 @@ final class TimedNode implements Platform, NodeObserver {
 
     @Override
     public ReplicaQueue newInbox() {
-        ReplicaQueue inbox = handingOffTo(inboxes.newInbox());
-        return input -> {
+        return handingOffTo(inboxes.newInbox(), input -> {
             double price = processor.isRunning(clients) ? rig.prices.toSubmit() : Prices.INPUT;
-            inbox.add(taker -> {
+            return taker -> {
                 processor.charge(price);
                 input.accept(taker);
-            });
-        };
+            };
+        });
     }
 
     @Override

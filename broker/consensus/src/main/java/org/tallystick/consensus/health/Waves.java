@@ -1,0 +1,121 @@
+package org.tallystick.consensus.health;
+
+import java.util.function.LongSupplier;
+import org.tallystick.consensus.env.Clock;
+
+/**
+ * Keeps a group's leaders proposing at the same moment. One sync and one envelope then serve all their bundles in each round of votes,
+ * and a message waits once, for its wave, and not at every hop.
+ *
+ * <p>A wave begins with the first proposal that this node makes or sees, and the other leaders join it. The next is due an interval
+ * later, and relays leave just before that. So no clocks need agree, and after a quiet spell nothing waits.
+ *
+ * <p>A liar can begin waves at twice the usual rate, or make each wait a third of an interval for its proposal. It can put no wave off,
+ * since whoever sees one begin may join it (P8). Distant leaders do the same by chance, which leaves a plain pace.
+ */
+public final class Waves {
+    /** With so many leaders in a wave, the next is sure to have work too. */
+    private static final int BUSY_LEADERS = 3;
+
+    /** Relays leave this part of an interval before their wave. */
+    private static final int LEAD_DIVISOR = 5;
+
+    /** A leader may join a wave for this part of an interval. */
+    private static final int WINDOW_DIVISOR = 3;
+
+    private final Clock clock;
+    private final long self;
+    private final LongSupplier intervalMicros;
+    private long beganAt = Clock.NEVER;
+    private long relayedAt = Clock.NEVER;
+
+    /** The time between the last two waves. */
+    private long lastGapMicros = Long.MAX_VALUE;
+
+    /** How long after its beginning a wave's last proposal has lately come, with a margin. It rises at once, and falls slowly. */
+    private long spreadMicros;
+
+    // Sets of members, with one bit for each.
+    private long leaders;
+    private long previousLeaders;
+    private long expected;
+
+    public Waves(Clock clock, int self, LongSupplier intervalMicros) {
+        this.clock = clock;
+        this.self = 1L << self;
+        this.intervalMicros = intervalMicros;
+    }
+
+    long intervalMicros() {
+        return intervalMicros.getAsLong();
+    }
+
+    /** For this node's own proposals too. */
+    public void onProposal(int member) {
+        long leader = 1L << member;
+        boolean isNew = (leaders & leader) == 0;
+        long age = clock.since(beganAt);
+        // A leader that is not in this wave yet is more likely late for it than early for the next.
+        if (age >= intervalMicros() * (isNew ? 3 : 2) / 4) {
+            begin(age);
+        } else if (isNew && age < windowMicros()) {
+            spreadMicros = Math.max(spreadMicros, age * 3 / 2);
+        }
+        leaders |= leader;
+        expected &= ~leader;
+    }
+
+    private void begin(long gapMicros) {
+        long last = gapMicros < 2 * intervalMicros() ? leaders : 0;
+        expected = Long.bitCount(last) >= BUSY_LEADERS ? last | previousLeaders : last & previousLeaders;
+        previousLeaders = last;
+        leaders = 0;
+        beganAt = clock.now();
+        lastGapMicros = gapMicros;
+        spreadMicros -= spreadMicros / 8;
+    }
+
+    private long windowMicros() {
+        return intervalMicros() / WINDOW_DIVISOR;
+    }
+
+    /** The earliest time at which this node may propose. */
+    public long nextProposalAt() {
+        return mayJoin() ? clock.now() : Math.max(clock.now(), beganAt + intervalMicros());
+    }
+
+    private boolean mayJoin() {
+        return (leaders & self) == 0 && clock.since(beganAt) < windowMicros();
+    }
+
+    /** Until then more of this wave's proposals are likely to come. This node's own would have been made already. */
+    long gathersUntil() {
+        return (expected & ~self) == 0 ? Clock.NEVER : beganAt + Math.min(spreadMicros, windowMicros());
+    }
+
+    /** When slices that have waited since then go to their leaders: once for each wave, and just in time for it. */
+    public long nextRelayAt(long waitingSince) {
+        return relayedAt < relaysLeaveAt()
+                ? Math.min(relaysLeaveAt(), waitingSince + intervalMicros())
+                : relayedAt + intervalMicros();
+    }
+
+    /** Peers with a shorter interval begin the waves, so their pace counts. */
+    private long relaysLeaveAt() {
+        long gapMicros = Math.min(intervalMicros(), lastGapMicros);
+        return beganAt + gapMicros - gapMicros / LEAD_DIVISOR;
+    }
+
+    public void onRelayed() {
+        relayedAt = clock.now();
+    }
+
+    /** No slice that arrives before this time could go on any sooner. It is {@link Long#MAX_VALUE} if that is not known. */
+    public long slicesWaitUntil() {
+        if (Long.bitCount(previousLeaders) < BUSY_LEADERS || mayJoin()) {
+            return Long.MAX_VALUE;
+        }
+        long nextAt = clock.now() < relaysLeaveAt() ? relaysLeaveAt() : beganAt + intervalMicros();
+        return clock.now() < nextAt ? nextAt : Long.MAX_VALUE;
+    }
+}
