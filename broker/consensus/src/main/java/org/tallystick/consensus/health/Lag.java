@@ -100,6 +100,9 @@ public final class Lag {
         for (Peer peer : peers.others()) {
             if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
                 raiseTarget(peer);
+            } else if (peer.head != null && env.since(peer.headAt) / 2 > peer.lastLapMicros) {
+                // It has had what the peer had at first, and is only losing ground. That lap could take any time (P8).
+                peer.head.clear();
             }
             peer.claims
                     .entrySet()
