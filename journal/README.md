@@ -16,7 +16,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 |---|---|---|
 | [one-envelope-per-sync](one-envelope-per-sync.md) | One signed tree holds all that a node says after a sync. | Holds |
 | [how-votes-travel](how-votes-travel.md) | Votes go to all, at an interval that follows the node's load. | Holds |
-| [waves](waves.md) | Proposing in waves, and votes on the replica's thread, were built and lost. Checkpoints that go together are not yet timed. | Holds |
+| [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Holds |
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Holds |
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
@@ -169,7 +169,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) | The brokers' profile is flat, and their CPU buys a shorter delay. | Holds |
 | [the-replicas-cost-per-batch](the-replicas-cost-per-batch.md) | A batch costs the replica's thread mostly cache misses. | Amended by [the-replicas-cache-misses](the-replicas-cache-misses.md) |
 | [what-the-restructuring-cost](what-the-restructuring-cost.md) | The restructuring slowed the replica's thread, and little of that has been won back. | Holds |
-| [the-replicas-cache-misses](the-replicas-cache-misses.md) | A round's partitions are prefetched together. The thread is still far from its target. | Holds |
+| [the-replicas-cache-misses](the-replicas-cache-misses.md) | A round's partitions are prefetched together. The thread is still far from its target. | Amended by [a-bundle-at-a-time](a-bundle-at-a-time.md) |
+| [a-bundle-at-a-time](a-bundle-at-a-time.md) | A round goes through one phase at a time, and a partition is looked at again only where work waits. | Holds |
 | [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |

@@ -14,6 +14,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -25,6 +26,7 @@ final class QueryHandler {
     private final Session session;
     private final Shard shard;
     private boolean isAwaitingStatus;
+    private boolean isAwaitingStandings;
     private int accusations;
 
     QueryHandler(Session session) {
@@ -111,6 +113,40 @@ final class QueryHandler {
         } else {
             session.send(new ToClient.RecoveryProof(query.id(), shard.recovery.signed()));
         }
+    }
+
+    /** A revoked app is left to the governance log, which has the proof of that. */
+    void answer(ToNode.PlacementQuery query) {
+        if (session.isRevoked()) {
+            fail(query.id(), 0, QueryError.FORBIDDEN);
+        } else {
+            answerFromLog(
+                    query.id(),
+                    Catalog.GOVERNANCE_PARTITION,
+                    () -> false,
+                    false,
+                    (log, _) -> new ToClient.Placed(query.id(), log.placement(query.topic(), shard.placements)));
+        }
+    }
+
+    void answer(ToNode.StandingsQuery query) {
+        if (isAwaitingStandings || session.isRevoked() || shard.standing != Standing.CURRENT) {
+            fail(
+                    query.id(),
+                    0,
+                    session.isRevoked()
+                            ? QueryError.FORBIDDEN
+                            : isAwaitingStandings ? QueryError.BUSY : QueryError.UNAVAILABLE);
+            return;
+        }
+        isAwaitingStandings = true;
+        shard.host.gatherStandings(
+                query.nonce(),
+                (path, answers) -> shard.thread.execute(() -> {
+                    isAwaitingStandings = false;
+                    session.send(new ToClient.Standings(query.id(), path, answers));
+                    shard.settle();
+                }));
     }
 
     void answer(ToNode.Fetch fetch) {

@@ -47,6 +47,7 @@ public final class Serving {
     private final int groupId;
     private final Catalog catalog;
     private final Permissions permissions;
+    private final PlacementIndex placements = new PlacementIndex();
     private final PartitionHeights heights = new PartitionHeights();
     private final ServingCounters servingCounters = new ServingCounters();
     private final AdmissionController admission;
@@ -87,6 +88,7 @@ public final class Serving {
                     servingCounters,
                     heights.copy(),
                     permissions,
+                    placements,
                     memoryQuotas,
                     threads.size())));
         }
@@ -156,6 +158,11 @@ public final class Serving {
     public void recoveryLearned(JournalRecord.RecoveryStatus recovery) {
         mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovery);
         notice(Shard::onRecovery);
+    }
+
+    /** The number of the group's last recovery, as clients are told it. */
+    public int recovery() {
+        return shard(0).recovery.enacted().number();
     }
 
     /** See {@link Effects#standingChanged}. */
@@ -251,7 +258,10 @@ public final class Serving {
     }
 
     private List<Topic> hostedTopics(Batch governance) {
-        List<Topic> hosted = catalog.apply(governance).stream()
+        List<Topic> placed = catalog.apply(governance);
+        placed.forEach(topic ->
+                placements.add(catalog.historyOf(topic.firstPartition()).orElseThrow()));
+        List<Topic> hosted = placed.stream()
                 .filter(topic -> topic.groups().contains(groupId))
                 .toList();
         permissions.follow(catalog, hosted);

@@ -56,8 +56,7 @@ public final class CheckpointSchedule {
     public boolean mayPropose(Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
         return mayBeDue(partition, governanceHeight)
-                && checkpoints.timeFor(partition, env.wallMillis())
-                        >= chain.tip().timeMillis()
+                && checkpoints.timeFor(partition, env.wallMillis()) >= chain.tipMillis()
                 && !chain.backsCheckpoint()
                 && (checkpoints.isResuming(partition)
                         || env.since(timeout.timesOf(partition).leaderSince)
@@ -113,7 +112,7 @@ public final class CheckpointSchedule {
         long lastMillis = partition.chain.lastCheckpointMillis();
         return wantedMillis > lastMillis
                 && timeMillis >= Math.max(wantedMillis, lastMillis + RowRemoval.GRACE_MILLIS)
-                && timeMillis >= partition.chain.tip().timeMillis()
+                && timeMillis >= partition.chain.tipMillis()
                 && Checkpoints.takesRequests(partition, partitions.governanceHeightToPropose());
     }
 
