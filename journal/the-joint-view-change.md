@@ -26,10 +26,11 @@ The model has no changes of keys and no recoveries. There the short way is close
 **What liars can do.** They can state their heights to the leader alone, so that it starts from its head and nobody can follow. So after f + 1 failed leaders a leader always gathers locks.
 A lying leader can leave a lock in each of its partitions, or ask for the locks in each, which brings back the old cost for those. `ViewChangeQueue` stays for that.
 
-**What went.** `Evictions`, the scan for a newly unfit leader in `Pacemaker`, the 3 s for each partition's first work after a restart, and the rates at which partitions were handed back and handed over.
+**What went.** `Evictions`, the scan for a newly unfit leader in `Pacemaker`, the 3 s for each partition's first work after a restart, the pacing of a stopping node's hand-over, and the queue in which partitions waited to be handed back.
 
 **Wrong guesses.**
 
 - That a follower could simply wait for the leader's word. There is none, so a member that was away never heard of the views of idle partitions. Its peers now repeat their heights when it returns, and when it asks.
+- That handing back needed no limit once it was cheap. In the story `relapse` the liar then had all its partitions again before it was caught, and the p99 was 348 ms. The steps now stop doubling.
 - That the tests of view changes would fail if they no longer tested anything. Several only delayed or counted `NewView`s, and passed with none. They now force the long way, or count both.
   The lying leaders likewise had no `NewView` to lie about, and now ask for the locks.

@@ -14,6 +14,11 @@ import org.tallystick.consensus.env.Timings;
  * the quietest partition, then twice as many at each step. So a member that fails again has had little traffic to delay.
  */
 public final class PreferredLeaders {
+    /** Steps stop doubling at this share of all partitions, so that a liar is caught before it has most of its traffic back. */
+    private static final int PARTITIONS_PER_STEP = 300;
+
+    private static final int LEAST_LARGEST_STEP = 16;
+
     private static final class Return {
         /** The size of the last step, or 0 before the first. */
         int size;
@@ -67,7 +72,7 @@ public final class PreferredLeaders {
         List<Partition> due = borrowed.stream()
                 .filter(partition -> partition.leaderOf(0) == member && mayHandBack(partition))
                 .sorted(Comparator.comparingLong(partition -> timeout.timesOf(partition).certifiedAt))
-                .limit(Math.max(1, 2 * back.size))
+                .limit(Math.clamp(2L * back.size, 1, largestStep()))
                 .toList();
         int members = env.seat().size();
         due.forEach(partition -> pacemaker.planJointly(partition, (partition.view() / members + 1) * members));
@@ -75,6 +80,10 @@ public final class PreferredLeaders {
             back.handedAt = env.now();
             back.size = due.size();
         }
+    }
+
+    private int largestStep() {
+        return Math.max(LEAST_LARGEST_STEP, partitions.all().size() / PARTITIONS_PER_STEP);
     }
 
     /** The first choice may have lost it for making no checkpoints, so it does not go back while one is due. */
