@@ -31,6 +31,7 @@ A lying leader can leave a lock in each of its partitions, or ask for the locks 
 **Wrong guesses.**
 
 - That a follower could simply wait for the leader's word. There is none, so a member that was away never heard of the views of idle partitions. Its peers now repeat their heights when it returns, and when it asks.
-- That handing back needed no limit once it was cheap. In the story `relapse` the liar then had all its partitions again before it was caught, and the p99 was 348 ms. The steps now stop doubling.
+- That handing back needed no limit once it was cheap. In the story `relapse` the liar then had all its partitions again before it was caught, and the p99 was 348 ms. Steps that stop doubling left 287 ms.
+  The liar now starts from its quietest partitions, which it used never to lose, and their slices are too rare to be late at f + 1 homes at once. So a member that has just served a sentence is sentenced again by each home alone.
 - That the tests of view changes would fail if they no longer tested anything. Several only delayed or counted `NewView`s, and passed with none. They now force the long way, or count both.
   The lying leaders likewise had no `NewView` to lie about, and now ask for the locks.

@@ -404,6 +404,24 @@ class LeaderHealthTest {
         assertThat(stayedOut.getLast()).isBetween(39 * SECOND, 41 * SECOND);
     }
 
+    /** No two of its slices are late at once, and none for long enough to convict a member without a record. */
+    @Test
+    void aLiarThatRelapsesIsCaughtWhileItHasOnlyQuietPartitions() {
+        List<Integer> its = idlePartitionsOf(LEADER);
+        delay(leader, 400 * MILLISECOND, (_, message) -> message instanceof Proposal);
+        timeToPublishIn(its.getFirst());
+        pass(SECOND);
+        group.runUntil(() -> ledBy(LEADER) == 90);
+
+        delay(leader, 140 * MILLISECOND, (_, message) -> message instanceof Proposal);
+        for (int member = HOME; member < MEMBERS; member++) {
+            group.submit(member, 0, 0, List.of(its.get(member)), new byte[1]);
+            pass(SECOND);
+        }
+
+        assertThat(ledBy(LEADER)).isZero();
+    }
+
     @Test
     void aNodeThatIsShortOfCpuSaysSoWithinASecondAndStaysAwayUntilItHasKeptUp() {
         leader.microsPerInput = 7 * MILLISECOND;

@@ -19,6 +19,9 @@ public final class Lateness {
     /** What a leader owes once it has stood still for {@link Timings#LEADER_STALL_MICROS} beyond its allowance. In µs × µs. */
     private static final long MAX_DEBT = Timings.LEADER_STALL_MICROS * Timings.LEADER_STALL_MICROS / 2;
 
+    /** Half of that standstill. */
+    private static final long PAROLE_DEBT = MAX_DEBT / 4;
+
     private static final class Account {
         /** The age of the oldest slice that waits for it. */
         long oldestSliceMicros;
@@ -138,7 +141,15 @@ public final class Lateness {
             account.debt = isJudge ? Math.clamp(account.debt + excess * forMicros, 0, MAX_DEBT) : 0;
             account.wasHeard = account.debt == MAX_DEBT ? !isQuiet(peer) : account.wasHeard;
             account.isLate = account.debt == MAX_DEBT || (account.isLate && account.debt > 0);
+            // It is handed quiet partitions first, whose few slices are never late at f + 1 homes at once.
+            if (isOnParole(account) && account.debt >= PAROLE_DEBT && !isQuiet(peer) && peer.saysFit) {
+                sentence(peer.member, "it keeps slices waiting again, soon after its last sentence");
+            }
         }
+    }
+
+    private boolean isOnParole(Account account) {
+        return env.since(account.sentencedUntil) < Timings.RELAPSE_MICROS;
     }
 
     private long latenessOf(Peer peer, long sliceMicros) {
