@@ -44,7 +44,6 @@ class StoriesTest {
     }
 
     @Test
-    @KnownBug("NEW-PROGRESS-11")
     void cutWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("cut"))).isEmpty();
     }
