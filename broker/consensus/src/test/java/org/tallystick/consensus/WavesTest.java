@@ -84,7 +84,7 @@ class WavesTest {
         long farthestMicros = 25_000;
         for (int member = 0; member < MEMBERS; member++) {
             MemoryGroup.Host host = group.hosts.get(member);
-            long tripMicros = farthestMicros - 1_300 * member;
+            long tripMicros = farthestMicros - 1_300L * member;
             host.sends = _ -> {
                 host.holdsBackUntil = group.now + tripMicros;
                 return true;
