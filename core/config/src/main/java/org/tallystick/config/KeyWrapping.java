@@ -26,6 +26,11 @@ import org.tallystick.ledger.crypto.AgreementSecret;
 public final class KeyWrapping {
     public static final int KEY_BYTES = 32;
 
+    /** Does what {@link #wrap} does. That draws a key of its own, so the simulator supplies another. */
+    public interface Wrapper {
+        byte[] wrap(byte[] secret, AgreementKey recipient, byte[] context);
+    }
+
     private KeyWrapping() {}
 
     /** Keys for different purposes or contexts tell nothing about each other, or about the secret. */

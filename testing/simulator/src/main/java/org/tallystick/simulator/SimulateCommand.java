@@ -34,7 +34,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--groups", description = "How many groups each exchange has. Default: ${DEFAULT-VALUE}.")
     private int groups = 1;
 
-    // Each mode from here to --losses is off by default, so that a seed without it replays as it did before the mode
+    // Each mode from here to --secrets is off by default, so that a seed without it replays as it did before the mode
     // was added. A mode gains coverage and not speed, so its comment says what it has found. What each adds to a run's
     // time was not measured.
 
@@ -86,6 +86,11 @@ public final class SimulateCommand implements Callable<Integer> {
     // shares those ten finds with --recoveries. See journal/simulating-recoveries.md.
     @Option(names = "--losses", description = "Lose any number of disks, and recover what is left.")
     private boolean losesBatches;
+
+    // Turn it on after a change to encrypted topics, or to how a client reads the governance log. See
+    // journal/encrypted-topics.md for what it has found.
+    @Option(names = "--secrets", description = "Add an encrypted topic, and change its readers during the faults.")
+    private boolean hasSecrets;
 
     @Option(
             names = "--costs",
@@ -165,6 +170,7 @@ public final class SimulateCommand implements Callable<Integer> {
             case LINKS -> variesLinks;
             case RECOVERIES -> recovers;
             case LOSSES -> losesBatches;
+            case SECRETS -> hasSecrets;
         };
     }
 

@@ -54,6 +54,7 @@ public final class Simulation {
     private static final double BULK = 0.015;
     private static final double LONG_OUTAGES = 0.2;
     private static final double FLOODS = 0.02;
+    private static final double OUTLASTED_REMOVALS = 0.3;
 
     /** A liar that tells one of these has nothing left to tell many other lies with, so few seeds draw them. */
     private static final List<Lie> WITHHOLDING = List.of(Lie.ENVELOPES_WITHHELD, Lie.NEWS_WITHHELD);
@@ -71,6 +72,7 @@ public final class Simulation {
     private final List<StandingAudit> awaitingVoters = new ArrayList<>();
 
     private final @Nullable RandomGovernance governance;
+    private final @Nullable RandomSecrets secrets;
 
     /** Null in the runs in which the roster stays as it is. */
     private final @Nullable RandomRosterChanges rosterChanges;
@@ -95,7 +97,9 @@ public final class Simulation {
         }
         traffic = new RandomTraffic(exchange);
         governance = hasPolitics ? new RandomGovernance(exchange) : null;
-        rosterChanges = has(Variant.ROSTERS) ? new RandomRosterChanges(exchange, !hasPolitics) : null;
+        secrets = has(Variant.SECRETS) ? new RandomSecrets(exchange) : null;
+        rosterChanges =
+                has(Variant.ROSTERS) ? new RandomRosterChanges(exchange, !hasPolitics && secrets == null) : null;
     }
 
     private boolean has(Variant variant) {
@@ -160,6 +164,7 @@ public final class Simulation {
             groups.forEach(this::layLinks);
         }
         withPolitics(RandomGovernance::addTopic);
+        withSecrets(RandomSecrets::addTopic);
         if (dice.chance(0.85)) {
             exchange.runUntil(traffic::hasAllTopics);
             if (rosterChanges != null && dice.nextBoolean()) {
@@ -192,8 +197,12 @@ public final class Simulation {
         if (dice.chance(0.3)) {
             carryOnAsUsual();
         }
+        if (secrets != null && dice.chance(OUTLASTED_REMOVALS)) {
+            secrets.outlastARemoval();
+        }
         traffic.publishEverywhere();
         withPolitics(RandomGovernance::publish);
+        withSecrets(RandomSecrets::publish);
         allowForExpiry();
         exchange.runUntilAppsAreDone();
         groups.forEach(SimulatedExchange::startAll);
@@ -246,7 +255,9 @@ public final class Simulation {
 
     /** All that the storm has left undone has one deadline. */
     private Optional<String> firstPending() {
-        if (!traffic.hasAllTopics() || (governance != null && !governance.isSettled())) {
+        if (!traffic.hasAllTopics()
+                || (governance != null && !governance.isSettled())
+                || (secrets != null && !secrets.isSettled())) {
             return Optional.of("a topic or motion is not decided");
         }
         return exchange.apps().stream()
@@ -264,6 +275,12 @@ public final class Simulation {
     private void withPolitics(Consumer<RandomGovernance> step) {
         if (governance != null) {
             step.accept(governance);
+        }
+    }
+
+    private void withSecrets(Consumer<RandomSecrets> step) {
+        if (secrets != null) {
+            step.accept(secrets);
         }
     }
 
@@ -358,6 +375,7 @@ public final class Simulation {
         separateTwins();
         traffic.flow(durationMicros, randomFaults::isRaging);
         withPolitics(members -> members.flow(durationMicros, randomFaults::isRaging));
+        withSecrets(owner -> owner.flow(durationMicros, randomFaults::isRaging));
         var stormy = new ArrayList<StandingAudit>();
         for (int group = 0; group < groups.size(); group++) {
             var watch = new StandingAudit(groups.get(group));
@@ -406,7 +424,8 @@ public final class Simulation {
 
     /** The storm lasts longer by the time that the members take. */
     private boolean recoverDuring(List<RandomFaults> storms, long durationMicros) {
-        boolean decidesOnlyTopics = groups.size() == 1 && governance == null && rosterChanges == null;
+        boolean decidesOnlyTopics =
+                groups.size() == 1 && governance == null && secrets == null && rosterChanges == null;
         List<RandomRecoveries> recoveries = IntStream.range(0, groups.size())
                 .mapToObj(group -> new RandomRecoveries(
                         groups.get(group), traffic, storms.get(group), has(Variant.LOSSES), decidesOnlyTopics))

@@ -19,5 +19,7 @@ public enum Variant {
     /** With {@link RandomRecoveries}, any number of disks is lost that leaves one honest holder of each batch. */
     RECOVERIES,
     /** The same, but every honest disk may be lost, so that a recovery gives up certified batches. */
-    LOSSES
+    LOSSES,
+    /** With {@link RandomSecrets}, one topic is encrypted, and its readers change during the storm. */
+    SECRETS
 }

@@ -19,6 +19,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.config.KeyWrapping;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
@@ -36,6 +37,7 @@ public final class EncryptionEngine {
     private final AdminEngine admin;
     private final TopicDirectory topics;
     private final Routes routes;
+    private KeyWrapping.Wrapper wrapper = KeyWrapping::wrap;
 
     EncryptionEngine(
             RandomGenerator random, TrustedRoster trusted, AdminEngine admin, TopicDirectory topics, Routes routes) {
@@ -44,6 +46,11 @@ public final class EncryptionEngine {
         this.admin = admin;
         this.topics = topics;
         this.routes = routes;
+    }
+
+    public EncryptionEngine wrappingWith(KeyWrapping.Wrapper other) {
+        wrapper = other;
+        return this;
     }
 
     public CompletableFuture<MemberKey> announce(KeyAnnouncement record) {
@@ -55,7 +62,7 @@ public final class EncryptionEngine {
     }
 
     /** The keys are checked first, as a topic's name is taken for ever. A crash may leave a topic without a grant, and the next call adds that. */
-    CompletableFuture<TopicCreation> create(CreateTopic command) {
+    public CompletableFuture<TopicCreation> create(CreateTopic command) {
         AppSet readers = Objects.requireNonNull(command.ownedBy(admin.member()).readers());
         return withCatalog(catalog -> catalog.everCreated(command.name()).isPresent()
                         ? Optional.empty()
@@ -72,7 +79,8 @@ public final class EncryptionEngine {
         return withCatalog(catalog -> isDone.test(catalog)
                         ? CompletableFuture.completedFuture(topic)
                         : log(
-                                new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()),
+                                new GrantWriter(topics.keyHolder, catalog, readers)
+                                        .next(topic, random.nextLong(), wrapper),
                                 isDone))
                 .thenCompose(logged -> logged);
     }
@@ -88,8 +96,8 @@ public final class EncryptionEngine {
                                                 ? "only " + topic.owner() + " says who reads " + name + "."
                                                 : name + " is not encrypted. See `tally propose access`."));
                     }
-                    return withCatalog(catalog ->
-                                    new GrantWriter(topics.keyHolder, catalog, readers).next(topic, random.nextLong()))
+                    return withCatalog(catalog -> new GrantWriter(topics.keyHolder, catalog, readers)
+                                    .next(topic, random.nextLong(), wrapper))
                             .thenCompose(grant -> log(
                                     grant,
                                     catalog -> catalog.keys().grantsOf(topic).stream()

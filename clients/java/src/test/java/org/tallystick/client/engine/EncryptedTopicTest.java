@@ -26,6 +26,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.KeyWrapping;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Access;
@@ -423,8 +424,8 @@ class EncryptedTopicTest {
                 .encrypted();
         exchange.await(courier.publisher().sendCommand(early));
         Topic topic = exchange.log.catalog.topic(early.name()).orElseThrow();
-        KeyGrant grant =
-                new GrantWriter(new KeyHolder(courier.identity), exchange.log.catalog, WITHOUT_2).next(topic, 1);
+        KeyGrant grant = new GrantWriter(new KeyHolder(courier.identity), exchange.log.catalog, WITHOUT_2)
+                .next(topic, 1, KeyWrapping::wrap);
         exchange.await(courier.publisher().sendCommand(grant));
         assertThat(exchange.log.catalog.keys().grantsOf(topic)).isEmpty();
         exchange.statePlacements();

@@ -1,9 +1,12 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.crypto.tink.subtle.AesGcmJce;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -15,6 +18,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -122,6 +128,19 @@ class EncryptedTopicsTest {
     }
 
     @Test
+    @Order(1)
+    void aProfileRefusesAPlainTopicThatItKnowsAsSecret() {
+        as(0, "credential issue careful --secret-topic orders-*").succeeded();
+        as(0, "credential issue wrong --secret-topic payments=nobody").failedSaying("names no member");
+
+        rig.tally("publish " + rig.topic(1) + " --profile careful.profile")
+                .type(SECRET + "\n")
+                .finish()
+                .failedSaying("is not encrypted");
+        assertThat(disksWith(SECRET)).isZero();
+    }
+
+    @Test
     @Order(2)
     void aGatewayEncryptsWhatItsAppsCreate() throws Exception {
         int port = GatewayRig.freePort();
@@ -161,6 +180,41 @@ class EncryptedTopicsTest {
                 assertThatThrownBy(() -> GatewayRig.poll(consumer, 1))
                         .hasMessageContaining("corrupt message when fetching offset " + offset);
             }
+        }
+    }
+
+    @Test
+    @Order(3)
+    void theNextGatewayKnowsARetryThatIsStampedAnewAndSealedUnderANewKey() throws IOException {
+        String topic = "customs.retried";
+        rig.client.createTopic(new CreateTopic(topic, 3).encrypted()).join();
+        long stampMillis = System.currentTimeMillis();
+        assertThat(produceAsKafkajs(topic, 2, stampMillis)).isEqualTo("0");
+
+        as(0, "topic readers " + topic + " customs,first-bank").succeeded();
+        rig.killAndRestartGateway();
+
+        assertThat(produceAsKafkajs(topic, 1, System.currentTimeMillis())).isEqualTo("NOT_ENOUGH_REPLICAS");
+        assertThat(produceAsKafkajs(topic, 2, System.currentTimeMillis())).isEqualTo("0");
+        assertThat(rig.log(topic)).map(Message::text).containsExactly(SECRET);
+        // The mark that held the retry back is a hash of the record, so it is stored encrypted.
+        byte[] marks = rig.client.briefRegister("gateway").latest().join().value();
+        assertThatCode(() -> new AesGcmJce(rig.client.secretFor("gateway-marks")).decrypt(marks, new byte[0]))
+                .doesNotThrowAnyException();
+    }
+
+    private static String produceAsKafkajs(String topic, int partition, long stampMillis) throws IOException {
+        try (var client = new RawKafkaClient(rig.port)) {
+            client.sendBatch(
+                    topic,
+                    partition,
+                    MemoryRecords.withIdempotentRecords(
+                            Compression.NONE,
+                            4711,
+                            (short) 0,
+                            0,
+                            new SimpleRecord(stampMillis, SECRET.getBytes(StandardCharsets.UTF_8))));
+            return client.receiveOutcome();
         }
     }
 

@@ -13,7 +13,12 @@ public interface BenchClients extends AutoCloseable {
      * @param threads how many network threads this process's clients should share, if they can
      * @param publisherBufferBytes the most that one publisher may hold unacknowledged
      */
-    record Options(List<TopicSpec> topics, boolean shareVerification, int threads, int publisherBufferBytes) {}
+    record Options(
+            List<TopicSpec> topics,
+            boolean encrypted,
+            boolean shareVerification,
+            int threads,
+            int publisherBufferBytes) {}
 
     /** @param home the member at whose site the client sits */
     record Identity(String name, int home) {}

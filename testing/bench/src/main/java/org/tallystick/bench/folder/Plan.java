@@ -19,6 +19,7 @@ public record Plan(
         String target,
         int groups,
         boolean shareVerification,
+        boolean encrypted,
         List<Cohort> cohorts,
         List<String> hosts,
         List<Integer> readBackFrom) {

@@ -64,8 +64,8 @@ public final class LoadProcess {
 
     /** @param threads how many the clients share for their network work */
     public void run(int threads) throws IOException, InterruptedException {
-        var options =
-                new BenchClients.Options(layout.topics(), plan.shareVerification(), threads, PUBLISHER_BUFFER_BYTES);
+        var options = new BenchClients.Options(
+                layout.topics(), plan.encrypted(), plan.shareVerification(), threads, PUBLISHER_BUFFER_BYTES);
         LoadResult result;
         // The record closes first: what the libraries say while they shut down is not part of the run.
         try (BenchClients clients = target.openClients(folder.exchange(), options);

@@ -49,7 +49,8 @@ public final class ReadBack {
         for (LoadResult load : folder.loadResults()) {
             Arrays.setAll(ends, partition -> Math.max(ends[partition], load.ends()[partition]));
         }
-        var options = new BenchClients.Options(layout.topics(), true, threads, LoadProcess.PUBLISHER_BUFFER_BYTES);
+        var options = new BenchClients.Options(
+                layout.topics(), plan.encrypted(), true, threads, LoadProcess.PUBLISHER_BUFFER_BYTES);
         try (BenchClients clients = target.openClients(folder.exchange(), options);
                 Recorder history = Recorder.create(folder.results(), "read-back-" + member)) {
             return clients.readBack(member, ends, new BenchSubscriber.Listener() {

@@ -209,6 +209,7 @@ public final class ReportBuilder {
                 plan.scale(),
                 plan.clientScale(),
                 plan.shareVerification(),
+                plan.encrypted(),
                 hosts.stream().anyMatch(HostResult::dataInMemory),
                 workload.seed(),
                 Math.min(workload.seconds(), cutMicros() / 1e6),

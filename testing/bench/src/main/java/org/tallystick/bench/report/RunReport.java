@@ -41,6 +41,7 @@ public record RunReport(
             double scale,
             double clientScale,
             boolean shareVerification,
+            boolean encrypted,
             boolean dataInMemory,
             long seed,
             double seconds,

@@ -168,7 +168,7 @@ public final class TextSummary {
     }
 
     static String setting(RunReport.Run run) {
-        return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s, data %s"
+        return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s, data %s%s"
                 .formatted(
                         number(run.scale()),
                         number(run.clientScale()),
@@ -176,7 +176,8 @@ public final class TextSummary {
                         count(run.subscribers()),
                         count(run.partitions()),
                         run.shareVerification() ? "shared within each process" : "not shared",
-                        run.dataInMemory() ? "in memory" : "on disk");
+                        run.dataInMemory() ? "in memory" : "on disk",
+                        run.encrypted() ? ", encrypted" : "");
     }
 
     static List<String> warnings(RunReport report) {

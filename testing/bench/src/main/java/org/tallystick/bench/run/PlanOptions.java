@@ -39,6 +39,11 @@ final class PlanOptions {
     @Option(names = "--share-verification", description = "Clients in one process share checked certificates.")
     private boolean shareVerification;
 
+    // It gains nothing but a measurement, and is off because the workloads' figures are for plain topics. Turn it on to
+    // see what encryption costs. See journal/encrypted-topics.md.
+    @Option(names = "--encrypted", description = "Encrypt every topic, with all members as its readers.")
+    private boolean encrypted;
+
     @Option(names = "--load-processes", paramLabel = "N", description = "By default, as many as files and rates need.")
     private @Nullable Integer loadProcesses;
 
@@ -62,6 +67,9 @@ final class PlanOptions {
         if (groups > 1 && !target.equals("tallystick")) {
             throw new IllegalArgumentException("Only the tallystick target has groups.");
         }
+        if (encrypted && !target.equals("tallystick")) {
+            throw new IllegalArgumentException("Only the tallystick target has encrypted topics.");
+        }
         long files = Math.max(100, MachineSize.openFileLimit() - SPARE_FILES);
         var cohorts = new Cohorts(
                 new RunLayout(workload),
@@ -76,6 +84,7 @@ final class PlanOptions {
                 target,
                 groups,
                 shareVerification,
+                encrypted,
                 cohorts.choose(loadProcesses),
                 hosts,
                 skipReadBack ? List.of() : Targets.named(target).membersToReadBack(workload));

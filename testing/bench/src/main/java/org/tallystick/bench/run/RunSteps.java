@@ -131,7 +131,8 @@ abstract class RunSteps {
     void topics(@Mixin Dir dir) throws IOException, InterruptedException {
         RunFolder folder = dir.folder();
         var layout = new RunLayout(folder.plan().workload());
-        var options = new BenchClients.Options(layout.topics(), false, 1, LoadProcess.PUBLISHER_BUFFER_BYTES);
+        var options = new BenchClients.Options(
+                layout.topics(), plan.encrypted(), false, 1, LoadProcess.PUBLISHER_BUFFER_BYTES);
         try (BenchClients clients = Targets.of(folder).openClients(folder.exchange(), options)) {
             clients.createTopics();
         }

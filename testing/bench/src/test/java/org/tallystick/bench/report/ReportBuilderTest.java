@@ -75,6 +75,7 @@ class ReportBuilderTest {
                 "tallystick",
                 1,
                 false,
+                false,
                 List.of(Cohort.everyone(1)),
                 List.of(),
                 List.of());

@@ -107,6 +107,10 @@ public final class ReceiptVerifier {
                 "the slice is not in the batch");
         require(partition == header.partition(), "the slice is for another partition than its batch");
         require((long) recordsBefore + count <= header.recordCount(), "the slice reaches beyond its batch");
+        long sequence = firstSequence + inSlice.index();
+        byte[] plain = in.remaining() == 0
+                ? record
+                : RecordFormat.open(record, in.raw(RecordFormat.KEY_BYTES), partition, publisherId, sequence);
         require(in.remaining() == 0, "bytes are left over");
         return new Proven(
                 run.topic(),
@@ -115,8 +119,8 @@ public final class ReceiptVerifier {
                 Fingerprint.of(publisherId),
                 idExpires,
                 app,
-                firstSequence + inSlice.index(),
-                RecordFormat.contentOf(record),
+                sequence,
+                RecordFormat.contentOf(plain),
                 header.firstOffset() + recordsBefore + inSlice.index(),
                 Fingerprint.of(header.hash()));
     }

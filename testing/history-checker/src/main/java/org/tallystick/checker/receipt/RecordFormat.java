@@ -4,6 +4,12 @@ import static org.tallystick.checker.receipt.InvalidReceiptException.require;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +19,33 @@ import org.tallystick.checker.history.Fingerprint;
 final class RecordFormat {
     private static final int MAX_BODY_BYTES = (1024 + 64) * 1024;
 
+    static final int KEY_BYTES = 32;
+    private static final int SEALED = 0x80;
+    private static final int KEY_ID_AND_SALT_BYTES = 12 + 24;
+    private static final int MESSAGE_KEY_DOMAIN = 15;
+
     private RecordFormat() {}
+
+    /** "Sealed records" in docs/reference/encryption.md. */
+    static byte[] open(byte[] record, byte[] key, int partition, byte[] publisherId, long sequence)
+            throws InvalidReceiptException {
+        var in = new WireInput(record);
+        require(in.u8() == SEALED, "bytes are left over");
+        in.raw(KEY_ID_AND_SALT_BYTES);
+        require(Arrays.equals(in.hash(), WireOutput.hash(MESSAGE_KEY_DOMAIN, key)), "the record names another key");
+        try {
+            var cipher = Cipher.getInstance("AES/GCM/NoPadding");
+            cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(key, "AES"), new GCMParameterSpec(128, new byte[12]));
+            cipher.updateAAD(ByteBuffer.allocate(Integer.BYTES + publisherId.length + Long.BYTES)
+                    .putInt(partition)
+                    .put(publisherId)
+                    .putLong(sequence)
+                    .array());
+            return cipher.doFinal(in.raw(in.remaining()));
+        } catch (GeneralSecurityException e) {
+            throw new InvalidReceiptException("the key does not open the record");
+        }
+    }
 
     /** Returns {@link Fingerprint#ofContent}. */
     static long contentOf(byte[] record) throws InvalidReceiptException {

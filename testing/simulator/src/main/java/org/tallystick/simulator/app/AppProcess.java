@@ -16,6 +16,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.MemberChange;
+import org.tallystick.config.TopicKeyring;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
@@ -59,7 +60,13 @@ public final class AppProcess {
         loopTimer = new LoopTimer(context.world(), this, this::takeTurn);
         rosters = new LatestRoster(context.founders().roster().asFounded());
         engine = new ClientEngine(
-                new Identity(rosters.get(), app.credential(), app.keys()),
+                new Identity(
+                        rosters.get(),
+                        app.credential(),
+                        app.keys(),
+                        context.checker().apps().secrets().isInUse()
+                                ? context.founders().keyringOf(app.credential().app())
+                                : TopicKeyring.EMPTY),
                 options.withProofs(new ProofCache(context.signatures()))
                         .withRequestTimeout(requestTimeout)
                         .withListener(this::onLeft),

@@ -60,6 +60,12 @@ public final class SubscriberApp implements SimulatedApp {
                 received.add(message);
             }
 
+            /** The audit fails if an honest app sent it, since it then has no content. */
+            @Override
+            public void onUnreadable(ClientException error) {
+                onMessage(error.unreadable().orElseThrow());
+            }
+
             @Override
             public void onGap(Gap gap) {
                 int index = gap.topicPartition().partition();
@@ -119,7 +125,7 @@ public final class SubscriberApp implements SimulatedApp {
 
     public List<String> texts() {
         return received.stream()
-                .map(message -> AppAudit.textOf(message.record()))
+                .map(message -> AppAudit.textOf(message.plainRecord()))
                 .toList();
     }
 

@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
@@ -17,9 +19,11 @@ import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
@@ -45,6 +49,8 @@ public final class AppAudit {
     }
 
     private final World world;
+    private final SecretsAudit secrets;
+    private final IntFunction<Optional<Topic>> topics;
     private final HonestMembers honestMembers;
     private final MessageRecord messageRecord;
     private final long[] lastVoteMicros;
@@ -53,6 +59,9 @@ public final class AppAudit {
     private final Set<AppId> appsWithManyProcesses = new HashSet<>();
     private final Set<String> logged = new HashSet<>();
     private final Set<String> disowned = new HashSet<>();
+    /** By partition. A recovery may take one out of the catalog. */
+    private final Map<Integer, Topic> encryptedTopics = new HashMap<>();
+
     private final Map<Lane, Long> lastNumber = new HashMap<>();
     private final Map<Integer, List<Logged>> logs = new HashMap<>();
 
@@ -61,11 +70,37 @@ public final class AppAudit {
 
     private int generation;
 
-    AppAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord) {
+    AppAudit(
+            World world,
+            HonestMembers honestMembers,
+            MessageRecord messageRecord,
+            IntFunction<Optional<Topic>> topics) {
+        this.secrets = new SecretsAudit(world);
+        this.topics = topics;
         this.messageRecord = messageRecord;
         this.world = world;
         this.honestMembers = honestMembers;
         lastVoteMicros = new long[honestMembers.size()];
+    }
+
+    public SecretsAudit secrets() {
+        return secrets;
+    }
+
+    private Optional<Topic> encryptedTopicOf(int partition) {
+        return Optional.ofNullable(encryptedTopics.computeIfAbsent(
+                partition,
+                _ -> topics.apply(partition).filter(Topic::isEncrypted).orElse(null)));
+    }
+
+    private byte[] plainOf(RecordOrigin origin, byte[] record) {
+        return encryptedTopicOf(origin.partitionId())
+                .map(topic -> secrets.open(topic, origin, record))
+                .orElse(record);
+    }
+
+    private byte[] plainOf(Logged entry) {
+        return plainOf(new RecordOrigin(entry.batch.partition(), entry.publisher, entry.sequence), entry.record);
     }
 
     public void onSent(PublisherId publisher, String text) {
@@ -97,7 +132,11 @@ public final class AppAudit {
                 log.add(new Logged(record, publisher, sequence++, batch));
                 if (honestApps.contains(publisher.app()) && batch.partition() != Catalog.GOVERNANCE_PARTITION) {
                     long process = appsWithManyProcesses.contains(publisher.app()) ? publisher.instance() : 0;
-                    checkLogged(new Lane(publisher.app(), process, batch.partition()), textOf(record));
+                    String text = textOf(plainOf(log.getLast()));
+                    checkLogged(new Lane(publisher.app(), process, batch.partition()), text);
+                    if (encryptedTopicOf(batch.partition()).isPresent()) {
+                        secrets.onLogged(record, text, Objects.requireNonNull(sent.get(text)).atMicros);
+                    }
                 }
             }
         }
@@ -109,7 +148,7 @@ public final class AppAudit {
         logs.getOrDefault(partition, List.of()).stream()
                 .filter(entry ->
                         honestApps.contains(entry.publisher.app()) && partition != Catalog.GOVERNANCE_PARTITION)
-                .forEach(entry -> logged.remove(textOf(entry.record)));
+                .forEach(entry -> logged.remove(textOf(plainOf(entry))));
         logs.remove(partition);
         lastNumber.keySet().removeIf(lane -> lane.partition == partition);
         messageRecord.log(partition).forEach(this::onCertified);
@@ -125,6 +164,7 @@ public final class AppAudit {
     }
 
     public void onRecoveryEnacted() {
+        secrets.onRecovery();
         recoveryKnownSinceMicros = Math.min(recoveryKnownSinceMicros, world.nowMicros());
     }
 
@@ -159,7 +199,8 @@ public final class AppAudit {
     /** Returns false if a recovery has given the batch up, which its publisher cannot tell. */
     public boolean onAcknowledged(String text, int partition, Receipt receipt) {
         Invariant.P1_RECEIPT_IS_TRUE.require(
-                isTrue(partition, receipt) && textOf(receipt.record()).equals(text),
+                isTrue(partition, receipt)
+                        && textOf(plainOf(receipt.origin(), receipt.record())).equals(text),
                 () -> "'" + text + "' got a false " + receipt);
         long sentAt = Objects.requireNonNull(sent.get(text)).atMicros;
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
@@ -195,6 +236,13 @@ public final class AppAudit {
                         && entry.sequence == message.sequence()
                         && entry.batch.hash().equals(message.chainHash()),
                 () -> message + " is not what the log holds at offset " + expectedOffset);
+        if (entry != null
+                && honestApps.contains(entry.publisher.app())
+                && encryptedTopicOf(partition).isPresent()) {
+            Invariant.SECRETS_ARE_SEALED.require(
+                    Arrays.equals(plainOf(entry), message.plainRecord()),
+                    () -> message + " does not open as what was sent");
+        }
         world.coverage().count(Milestone.MESSAGE_DELIVERED);
     }
 
@@ -287,7 +335,7 @@ public final class AppAudit {
                 logs.getOrDefault(partition, List.of()).stream()
                         .limit(messageRecord.trimmedOffsets(partition))
                         .anyMatch(entry -> honestApps.contains(entry.publisher.app())
-                                && textOf(entry.record).equals(text)),
+                                && textOf(plainOf(entry)).equals(text)),
                 () -> "'" + text + "' is said to have expired");
         world.coverage().count(Milestone.RECEIPT_EXPIRED);
     }

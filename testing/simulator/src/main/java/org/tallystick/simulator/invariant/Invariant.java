@@ -87,6 +87,10 @@ public enum Invariant {
     HONEST_MEMBERS_CAN_RECOVER,
     /** A node that knows a recovery takes no batch that it gave up, and a subscriber is not led from one branch to the other. */
     LOST_BATCHES_STAY_LOST,
+    /** An honest app's message in an encrypted topic is sealed, and every reader opens it as what was sent. */
+    SECRETS_ARE_SEALED,
+    /** No message that is sent two minutes after a change of its topic's readers is sealed under an earlier key. */
+    A_REMOVAL_HOLDS,
     /** Whatever others say, an honest member asks for views at a bounded rate. */
     NO_STORM_OF_ASKS,
     /** Nothing that an honest member or client sends is refused as too large, malformed or false, and no client calls one a liar. */

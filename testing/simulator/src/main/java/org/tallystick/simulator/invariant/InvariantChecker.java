@@ -87,7 +87,7 @@ public final class InvariantChecker {
         attesters = root == null ? new HashMap<>() : root.attesters;
         log = root == null ? new LogAudit(world, honestMembers, messageRecord, founders.roster()) : root.log;
         retention = root == null ? new RetentionAudit(world, founders, messageRecord) : root.retention;
-        apps = root == null ? new AppAudit(world, honestMembers, messageRecord) : root.apps;
+        apps = root == null ? new AppAudit(world, honestMembers, messageRecord, log::topicOf) : root.apps;
         rights = new RightsAudit(world, honestMembers, messageRecord, founders.roster());
         this.group = founders.group();
         founders.members().forEach(_ -> synced.add(new SyncedState(messageRecord, RecoveredState.EMPTY)));

@@ -53,6 +53,10 @@ final class LogAudit {
                 .orElse(0);
     }
 
+    Optional<Topic> topicOf(int partition) {
+        return catalog.topicOf(partition);
+    }
+
     Optional<Topic> placedTopic(String name) {
         return catalog.topic(name).filter(_ -> placedAt.containsKey(name));
     }

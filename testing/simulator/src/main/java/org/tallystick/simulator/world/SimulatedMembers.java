@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.tallystick.config.TopicKeyring;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -143,6 +144,11 @@ public final class SimulatedMembers {
 
     public PrivateKeys nodeKeys(int member) {
         return nodeKeys.get(group * size() + member);
+    }
+
+    /** With its member's secret. The wrapping is not seeded, but is never sent. */
+    public TopicKeyring keyringOf(AppId app) {
+        return TopicKeyring.issue(roster.exchange(), List.of(authorities.get(app.member())), app);
     }
 
     public App app(int member, String name) {

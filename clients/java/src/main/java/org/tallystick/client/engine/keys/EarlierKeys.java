@@ -1,6 +1,6 @@
 package org.tallystick.client.engine.keys;
 
-import com.google.crypto.tink.subtle.AesGcmJce;
+import com.google.crypto.tink.subtle.AesSiv;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,16 +27,16 @@ record EarlierKeys(byte[] partitioning, @Nullable TopicKey previous, Map<TopicKe
         out.u16(seeds.size());
         seeds.forEach((series, seed) -> out.put(series).raw(seed));
         try {
-            return cipherOf(key).encrypt(out.toArray(), new byte[0]);
+            return cipherOf(key).encryptDeterministically(out.toArray(), new byte[0]);
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("Every Java runtime has AES-GCM", e);
+            throw new IllegalStateException("Every Java runtime has AES", e);
         }
     }
 
     /** Null if the owner has signed something else. */
     static @Nullable EarlierKeys decrypt(byte[] encrypted, TopicKey key) {
         try {
-            return ByteReader.decode(cipherOf(key).decrypt(encrypted, new byte[0]), EarlierKeys::read);
+            return ByteReader.decode(cipherOf(key).decryptDeterministically(encrypted, new byte[0]), EarlierKeys::read);
         } catch (GeneralSecurityException | MalformedException e) {
             return null;
         }
@@ -52,7 +52,10 @@ record EarlierKeys(byte[] partitioning, @Nullable TopicKey previous, Map<TopicKe
         return new EarlierKeys(partitioning, previous, seeds);
     }
 
-    private static AesGcmJce cipherOf(TopicKey key) throws GeneralSecurityException {
-        return new AesGcmJce(KeyWrapping.derive(key.secret, "earlier-keys", key.id));
+    private static AesSiv cipherOf(TopicKey key) throws GeneralSecurityException {
+        return new AesSiv(new ByteWriter()
+                .raw(KeyWrapping.derive(key.secret, "earlier-keys-mac", key.id))
+                .raw(KeyWrapping.derive(key.secret, "earlier-keys", key.id))
+                .toArray());
     }
 }

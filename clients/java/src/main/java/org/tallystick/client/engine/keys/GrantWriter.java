@@ -81,7 +81,7 @@ public final class GrantWriter {
     }
 
     /** @param salt one that no other grant has had. It need not be secret */
-    public KeyGrant next(Topic topic, long salt) {
+    public KeyGrant next(Topic topic, long salt, KeyWrapping.Wrapper wrapper) {
         var before = new TopicKeys(topic, catalog, holder);
         Optional<TopicKeyId.Series> last =
                 before.latestGrant().map(grant -> grant.keyId().series());
@@ -105,7 +105,7 @@ public final class GrantWriter {
                 before.partitioning(), secret.derive("partitioning", out -> out.u32(topic.firstPartition())));
         byte[] context = holder.wrappingContext(topic, id);
         List<KeyGrant.WrappedKey> wrapped =
-                recipients.stream().map(one -> wrap(key, one, context)).toList();
+                recipients.stream().map(one -> wrap(wrapper, key, one, context)).toList();
         return KeyGrant.sign(
                 holder.exchange(),
                 topic.name(),
@@ -120,10 +120,10 @@ public final class GrantWriter {
                         new EarlierKeys(partitioning, before.latest(), ended).encryptUnder(key)));
     }
 
-    private static KeyGrant.WrappedKey wrap(TopicKey key, MemberKey recipient, byte[] context) {
+    private static KeyGrant.WrappedKey wrap(
+            KeyWrapping.Wrapper wrapper, TopicKey key, MemberKey recipient, byte[] context) {
         try {
-            return new KeyGrant.WrappedKey(
-                    recipient.member(), KeyWrapping.wrap(key.secret, recipient.wrapping(), context));
+            return new KeyGrant.WrappedKey(recipient.member(), wrapper.wrap(key.secret, recipient.wrapping(), context));
         } catch (MalformedException e) {
             throw noKey(recipient.member() + " has announced an unusable key, as " + e.getMessage());
         }

@@ -19,7 +19,9 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.config.MemberSecret;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -69,6 +71,9 @@ final class TallystickClients implements BenchClients {
 
     @Override
     public void createTopics() throws IOException, InterruptedException {
+        if (options.encrypted()) {
+            announceKeys();
+        }
         // One member owns as many as its limits allow, and then the next.
         long maxPartitions = FoundingLimits.of(Limit.PARTITIONS, exchange.roster())
                 * exchange.roster().groups().size();
@@ -86,6 +91,28 @@ final class TallystickClients implements BenchClients {
         }
         createTopics(share, member % exchange.size());
         raiseBudgets();
+    }
+
+    private void announceKeys() {
+        try (TallyClient client = connect(new Identity("announcer", 0), clientOptions)) {
+            for (int member = 0; member < exchange.size(); member++) {
+                client.governance()
+                        .announce(MemberSecret.announcement(
+                                exchange.roster().exchange(),
+                                exchange.roster().memberName(member),
+                                List.of(exchange.authority(member))))
+                        .join();
+            }
+        }
+    }
+
+    private CreateTopic commandFor(TopicSpec topic) {
+        var command = new CreateTopic(topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic));
+        return options.encrypted()
+                ? command.with(new Access(
+                                AppSet.EVERYONE, AppSet.of(exchange.roster().memberNames())))
+                        .encrypted()
+                : command.with(Access.OPEN);
     }
 
     /** As the members would: they vote for more publisher IDs in the topics whose publishers may not fit the usual budget. */
@@ -127,9 +154,7 @@ final class TallystickClients implements BenchClients {
     private void createTopics(List<TopicSpec> topics, int owner) throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity("topic-creator", owner), clientOptions)) {
             List<CompletableFuture<TopicCreation>> creations = topics.stream()
-                    .map(topic -> client.createTopic(new CreateTopic(
-                                    topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))
-                            .with(Access.OPEN)))
+                    .map(topic -> client.createTopic(commandFor(topic)))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
                 TopicSpec wanted = topics.get(i);
@@ -169,6 +194,7 @@ final class TallystickClients implements BenchClients {
         TallyClient client = connect(identity, clientOptions);
         // A named ID, because workloads send messages again under their sequence numbers.
         var publisher = new TallystickPublisher(
+                client,
                 client.newPublisher(
                         PublisherOptions.DEFAULT.withInstance(0).withBufferBytes(options.publisherBufferBytes())),
                 topic);

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.BenchPublisher;
 import org.tallystick.bench.broker.TopicSpec;
+import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
@@ -15,9 +16,11 @@ import org.tallystick.client.model.Receipt;
 /** The library's publisher, as the runner drives it. */
 final class TallystickPublisher implements BenchPublisher {
     private final org.tallystick.client.Publisher publisher;
+    private final TallyClient client;
     private final TopicSpec topic;
 
-    TallystickPublisher(org.tallystick.client.Publisher publisher, TopicSpec topic) {
+    TallystickPublisher(TallyClient client, org.tallystick.client.Publisher publisher, TopicSpec topic) {
+        this.client = client;
         this.publisher = publisher;
         this.topic = topic;
     }
@@ -50,7 +53,12 @@ final class TallystickPublisher implements BenchPublisher {
                 return;
             }
             byte[] chainHash = receipt.chainHash().encode();
-            if (outcome.wantsReceipt()) {
+            if (outcome.wantsReceipt() && receipt.isSealed()) {
+                // One that cannot be opened is saved as it is, and the check of the history then rejects it.
+                client.open(receipt)
+                        .exceptionally(_ -> receipt)
+                        .thenAccept(opened -> outcome.receipt(receipt.offset(), chainHash, opened.encode()));
+            } else if (outcome.wantsReceipt()) {
                 outcome.receipt(receipt.offset(), chainHash, receipt.encode());
             }
             outcome.acknowledged(receipt.sequence(), receipt.offset(), chainHash);

@@ -1,0 +1,156 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.EncryptionEngine;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.config.MemberSecret;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.app.SeededWrapper;
+import org.tallystick.simulator.invariant.SecretsAudit;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.World;
+
+/** An owner who keeps changing the readers of an encrypted topic, while its apps and those of a lasting reader use it. */
+final class RandomSecrets {
+    private static final String TOPIC = "sealed";
+
+    private final SimulatedExchange exchange;
+    private final World world;
+    private final Dice dice;
+    private final SimulatedMembers founders;
+    private final SecretsAudit audit;
+    private final int owner;
+    private final int lastingReader;
+    private final List<PublisherApp> publishers = new ArrayList<>();
+    private @Nullable Topic topic;
+    private boolean isChanging;
+    private int messages;
+
+    RandomSecrets(SimulatedExchange exchange) {
+        this.exchange = exchange;
+        world = exchange.context().world();
+        dice = world.dice();
+        founders = exchange.context().founders();
+        audit = exchange.context().checker().apps().secrets();
+        owner = dice.nextInt(founders.size());
+        audit.expectKeysOf(founders.roster().exchange(), founders.authority(owner));
+        lastingReader = dice.nextInt(founders.size());
+        for (int home : List.of(owner, lastingReader)) {
+            PublisherApp publisher = exchange.publisherAt(home, true);
+            publisher.whenTheKeyIsOutdated(this::changeReaders);
+            publishers.add(publisher);
+        }
+    }
+
+    void addTopic() {
+
+        announceFrom(0);
+    }
+
+    private void announceFrom(int member) {
+        if (member == founders.size()) {
+            create();
+            return;
+        }
+        var record = MemberSecret.announcement(
+                founders.roster().exchange(),
+                founders.roster().memberName(member),
+                List.of(founders.authority(member)));
+        asTheOwner(engine -> engine.announce(record), _ -> announceFrom(member + 1));
+    }
+
+    private void create() {
+        Retention retention =
+                dice.oneOf(List.of(Retention.DEFAULT, new Retention(dice.anyScale(1_000, 8_000), Retention.UNLIMITED)));
+        var access = new Access(AppSet.EVERYONE, drawReaders());
+        var command = new CreateTopic(TOPIC, dice.nextInt(1, 4), retention, false, dice.nextInt(1, 3), access);
+        asTheOwner(engine -> engine.create(command.encrypted()), _ -> {
+            topic = exchange.context().checker().placedTopic(TOPIC).orElseThrow();
+            exchange.subscriberAt(lastingReader, topic);
+        });
+    }
+
+    boolean isSettled() {
+        return topic != null && !isChanging;
+    }
+
+    void flow(long durationMicros, BooleanSupplier goesOn) {
+        world.repeat(durationMicros / dice.nextInt(20, 80), goesOn, this::publish);
+        world.repeat(durationMicros / dice.nextInt(2, 8), goesOn, this::changeReaders);
+        world.repeat(durationMicros / 10, goesOn, () -> dice.oneOf(publishers).resendAnOldMessage());
+    }
+
+    void publish() {
+        Topic target = topic;
+        if (target != null) {
+            dice.oneOf(publishers).publish(target, dice.nextInt(target.partitionCount()), "secret " + messages++, 10);
+        }
+    }
+
+    /** The liars get more than the promised time in which to keep a publisher on a retired key. A new app then reads all. */
+    void outlastARemoval() {
+        changeReaders();
+        exchange.runUntil(this::isSettled);
+        long untilMicros = world.nowMicros() + SecretsAudit.REMOVAL_MICROS + 10 * World.SECOND;
+        world.repeat(
+                dice.anyScale(World.SECOND, 40 * World.SECOND), () -> world.nowMicros() < untilMicros, this::publish);
+        exchange.runFor(untilMicros - world.nowMicros());
+        publish();
+        exchange.subscriberAt(
+                owner, exchange.context().checker().placedTopic(TOPIC).orElseThrow());
+    }
+
+    private void changeReaders() {
+        if (isSettled()) {
+            isChanging = true;
+            Runnable retire = audit.prepareToRetireKeys();
+            AppSet readers = drawReaders();
+            asTheOwner(engine -> engine.setReaders(TOPIC, readers), _ -> {
+                world.record(Milestone.READERS_CHANGED, "owner");
+                retire.run();
+                isChanging = false;
+            });
+        }
+    }
+
+    private AppSet drawReaders() {
+        return AppSet.of(Stream.concat(Stream.of(owner, lastingReader), dice.someOf(founders.members(), 0.5).stream())
+                .distinct()
+                .map(founders.roster()::memberName)
+                .toList());
+    }
+
+    /** A recovery may come between a grant's making and its logging. The owner then runs the command again. */
+    private <T> void asTheOwner(Function<EncryptionEngine, CompletableFuture<T>> command, Consumer<T> then) {
+        var courier = new AppProcess(exchange.context(), founders.app(owner, Courier.NAME), ClientOptions.DEFAULT);
+        courier.use(client -> courier.whenDone(
+                command.apply(client.encryption().wrappingWith(new SeededWrapper(dice))),
+                result -> {
+                    courier.kill();
+                    then.accept(result);
+                },
+                error -> {
+                    if (!audit.hasSeenARecovery()) {
+                        courier.onUnexpected(error);
+                    }
+                    courier.kill();
+                    world.after(World.SECOND, () -> asTheOwner(command, then));
+                }));
+    }
+}
