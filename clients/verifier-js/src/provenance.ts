@@ -10,15 +10,19 @@ import { must, type Reader, same } from "./wire.js";
 
 const MOST_PARTITIONS = 10_000;
 
+const ENCRYPTED = 2 ** 30;
+
 function readPlacement(reader: Reader) {
   const start = reader.position;
   const topic = reader.name();
-  const firstIndex = reader.u32();
+  const index = reader.u32();
+  const isEncrypted = index >= ENCRYPTED;
+  const firstIndex = isEncrypted ? index - ENCRYPTED : index;
   const firstPartition = reader.u32();
   const partitionCount = reader.u32();
   must(firstPartition !== 0 && firstIndex + partitionCount <= MOST_PARTITIONS, "a placement is out of range");
   const groups = reader.list(1, partitionCount, () => reader.u16());
-  return { topic, firstIndex, firstPartition, partitionCount, groups, encoded: reader.since(start) };
+  return { topic, firstIndex, firstPartition, partitionCount, groups, isEncrypted, encoded: reader.since(start) };
 }
 
 export function readProvenance(reader: Reader) {

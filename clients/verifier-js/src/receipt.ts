@@ -20,7 +20,8 @@ export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination 
       inBatch: readPath(reader),
       certified: readCertifiedHeader(reader, true),
     };
-    return { ...fields, messageKey: isSealed(fields.record) && !reader.isAtEnd() ? reader.key() : undefined };
+    const mayHaveKey = fields.provenance.placement.isEncrypted && isSealed(fields.record);
+    return { ...fields, messageKey: mayHaveKey && !reader.isAtEnd() ? reader.key() : undefined };
   });
   const { record, inSlice, slice, recordsBefore, inBatch, certified } = receipt;
   const header = certified.headers[0]!;

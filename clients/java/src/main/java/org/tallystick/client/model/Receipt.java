@@ -122,7 +122,7 @@ public record Receipt(
 
     /** True if its record is encrypted, and it lacks the key. {@code TallyClient.open} adds that. */
     public boolean isSealed() {
-        return messageKey == null && SealedRecord.isSealed(record);
+        return messageKey == null && provenance.placement().isEncrypted() && SealedRecord.isSealed(record);
     }
 
     /** @throws MalformedException unless that key opens its record */
@@ -291,7 +291,9 @@ public record Receipt(
                     record,
                     MerklePath.read(in),
                     SliceProof.read(in),
-                    SealedRecord.isSealed(record) && in.remaining() > 0 ? in.raw(SealedRecord.KEY_BYTES) : null);
+                    provenance.placement().isEncrypted() && SealedRecord.isSealed(record) && in.remaining() > 0
+                            ? in.raw(SealedRecord.KEY_BYTES)
+                            : null);
         });
     }
 

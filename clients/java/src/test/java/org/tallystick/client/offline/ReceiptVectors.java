@@ -135,13 +135,26 @@ final class ReceiptVectors extends ProofVector.Maker {
         byte[] uncommitted = record.clone();
         uncommitted[1 + TopicKeyId.BYTES + SealedRecord.SALT_BYTES] ^= 1;
         invalid("opened-against-its-commitment", opened(uncommitted, 0, key), "does not open");
+        invalid("key-in-a-plain-topic", opened(record, 0, key, false), "left over");
         invalid("key-for-a-plain-record", opened(plain, 0, key), "left over");
     }
 
     private byte[] opened(byte[] record, long sequence, byte @Nullable [] key) {
+        return opened(record, sequence, key, true);
+    }
+
+    private byte[] opened(byte[] record, long sequence, byte @Nullable [] key, boolean isEncrypted) {
         Receipt sealed = proofFactory.receipt(proofFactory.certified(
                 proofFactory.batch(genesis, proofFactory.slice(ProofFactory.PARTITION, sequence, List.of(record)))));
-        return new Receipt(sealed.provenance(), record, sealed.path(), sealed.proof(), key).encode();
+        PlacementProof placed =
+                proofFactory.prove(List.of(new Placement(ProofFactory.TOPIC, 0, 2, 3, List.of(0), isEncrypted)), 0);
+        return new Receipt(
+                        new Provenance(sealed.provenance().rosterProof(), placed),
+                        record,
+                        sealed.path(),
+                        sealed.proof(),
+                        key)
+                .encode();
     }
 
     private void addCertificates() {

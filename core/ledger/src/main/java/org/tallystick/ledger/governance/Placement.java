@@ -15,8 +15,12 @@ import org.tallystick.ledger.roster.Names;
  * @param firstIndex the index in the topic of the partition whose ID is {@code firstPartition}
  * @param groups they take the run's partitions in turn
  */
-public record Placement(String topic, int firstIndex, int firstPartition, int partitionCount, List<Integer> groups)
+public record Placement(
+        String topic, int firstIndex, int firstPartition, int partitionCount, List<Integer> groups, boolean isEncrypted)
         implements Encodable {
+    /** Added to the first index, so that a plain topic's leaf is as it was at level 1. */
+    private static final int ENCRYPTED = 1 << 30;
+
     public Placement {
         Names.require(topic);
         groups = List.copyOf(groups);
@@ -29,8 +33,19 @@ public record Placement(String topic, int firstIndex, int firstPartition, int pa
                 "a placement's numbers are out of range");
     }
 
+    /** Of a plain topic. */
+    public Placement(String topic, int firstIndex, int firstPartition, int partitionCount, List<Integer> groups) {
+        this(topic, firstIndex, firstPartition, partitionCount, groups, false);
+    }
+
     static Placement of(Topic created) {
-        return new Placement(created.name(), 0, created.firstPartition(), created.partitionCount(), created.groups());
+        return new Placement(
+                created.name(),
+                0,
+                created.firstPartition(),
+                created.partitionCount(),
+                created.groups(),
+                created.isEncrypted());
     }
 
     public boolean covers(int partition) {
@@ -48,18 +63,21 @@ public record Placement(String topic, int firstIndex, int firstPartition, int pa
     }
 
     public static Placement read(ByteReader in) {
+        String topic = in.string(Names.MAX_LENGTH);
+        int index = in.u32();
         return new Placement(
-                in.string(Names.MAX_LENGTH),
+                topic,
+                index & ~ENCRYPTED,
                 in.u32(),
                 in.u32(),
-                in.u32(),
-                in.list(CreateTopic.MAX_PARTITIONS, ByteReader::u16));
+                in.list(CreateTopic.MAX_PARTITIONS, ByteReader::u16),
+                (index & ENCRYPTED) != 0);
     }
 
     @Override
     public void write(ByteWriter out) {
         out.string(topic)
-                .u32(firstIndex)
+                .u32(isEncrypted ? firstIndex | ENCRYPTED : firstIndex)
                 .u32(firstPartition)
                 .u32(partitionCount)
                 .u32(groups.size());

@@ -50,7 +50,7 @@ public final class ReadBack {
             Arrays.setAll(ends, partition -> Math.max(ends[partition], load.ends()[partition]));
         }
         var options = new BenchClients.Options(
-                layout.topics(), plan.encrypted(), true, threads, LoadProcess.PUBLISHER_BUFFER_BYTES);
+                layout.topics(), folder.plan().encrypted(), true, threads, LoadProcess.PUBLISHER_BUFFER_BYTES);
         try (BenchClients clients = target.openClients(folder.exchange(), options);
                 Recorder history = Recorder.create(folder.results(), "read-back-" + member)) {
             return clients.readBack(member, ends, new BenchSubscriber.Listener() {

@@ -132,7 +132,7 @@ abstract class RunSteps {
         RunFolder folder = dir.folder();
         var layout = new RunLayout(folder.plan().workload());
         var options = new BenchClients.Options(
-                layout.topics(), plan.encrypted(), false, 1, LoadProcess.PUBLISHER_BUFFER_BYTES);
+                layout.topics(), folder.plan().encrypted(), false, 1, LoadProcess.PUBLISHER_BUFFER_BYTES);
         try (BenchClients clients = Targets.of(folder).openClients(folder.exchange(), options)) {
             clients.createTopics();
         }

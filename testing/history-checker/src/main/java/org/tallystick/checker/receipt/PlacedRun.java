@@ -8,9 +8,11 @@ import java.util.List;
 
 /** The `Placement` of docs/reference/formats.md: a run of one topic's partitions, and the groups that take them in turn. */
 record PlacedRun(String topic, int firstIndex, int firstPartition, int partitionCount, List<Integer> groups) {
+    private static final int ENCRYPTED = 1 << 30;
+
     static PlacedRun read(WireInput in) throws InvalidReceiptException {
         String topic = new String(in.raw(in.u16()), StandardCharsets.UTF_8);
-        int firstIndex = in.u32();
+        int firstIndex = in.u32() & ~ENCRYPTED;
         int firstPartition = in.u32();
         int partitionCount = in.u32();
         var groups = new ArrayList<Integer>();
