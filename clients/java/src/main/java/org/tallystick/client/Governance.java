@@ -110,6 +110,14 @@ public final class Governance {
                         .thenApply(behind -> new QueryResult<>(behind, read.possiblyStale()))));
     }
 
+    /**
+     * Like {@link #read}, for a value that will be kept or acted on. Without a quorum it may be out of date too, but it never rests on
+     * retired keys alone.
+     */
+    public <T> CompletableFuture<T> readProven(Function<Catalog, T> reader) {
+        return client.call(() -> driver.engine.admin().read(reader, false).thenApply(QueryResult::value));
+    }
+
     /** Makes a member's encryption key known, from {@link org.tallystick.config.MemberSecret#announcement}. Any app may carry it. */
     public CompletableFuture<MemberKey> announce(KeyAnnouncement signed) {
         return client.call(() -> driver.engine.encryption().announce(signed));

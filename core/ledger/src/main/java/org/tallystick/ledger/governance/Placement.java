@@ -38,7 +38,7 @@ public record Placement(
         this(topic, firstIndex, firstPartition, partitionCount, groups, false);
     }
 
-    static Placement of(Topic created) {
+    public static Placement of(Topic created) {
         return new Placement(
                 created.name(),
                 0,

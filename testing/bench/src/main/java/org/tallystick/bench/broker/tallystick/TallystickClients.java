@@ -1,5 +1,6 @@
 package org.tallystick.bench.broker.tallystick;
 
+import org.tallystick.ledger.governance.SetLimit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,11 +44,14 @@ final class TallystickClients implements BenchClients {
     private static final double BUSY_SHARE_OF_A_GROUP = 0.1;
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
-    private final ExchangeFolder exchange;
+    private static final long ROOM_FOR_GRANTS_BYTES = 64L * Limits.MIB;
+
+private final ExchangeFolder exchange;
     private final Options options;
     private final ClientOptions clientOptions;
     private final ClientRuntime runtime;
-    private final MoveLog moves = new MoveLog();
+    private final ReceiptOpener opener = new ReceiptOpener();
+private final MoveLog moves = new MoveLog();
     private final PartitionNumbers partitionNumbers;
 
     TallystickClients(ExchangeFolder exchange, Options options) {
@@ -73,7 +77,7 @@ final class TallystickClients implements BenchClients {
     public void createTopics() throws IOException, InterruptedException {
         if (options.encrypted()) {
             announceKeys();
-        }
+enact(exchange.roster().memberNames().stream().<Change>map(name -> new SetLimit(Limit.GOVERNANCE_BYTES, name, ROOM_FOR_GRANTS_BYTES)).toList()); }
         // One member owns as many as its limits allow, and then the next.
         long maxPartitions = FoundingLimits.of(Limit.PARTITIONS, exchange.roster())
                 * exchange.roster().groups().size();
@@ -134,7 +138,7 @@ final class TallystickClients implements BenchClients {
             Decision decision = client.governance()
                     .propose(
                             exchange.authority(0),
-                            "Room for the workload's publishers",
+                            "Room for the workload",
                             Governance.USUAL_VALIDITY,
                             changes)
                     .get();
@@ -144,10 +148,10 @@ final class TallystickClients implements BenchClients {
                         .get();
             }
             if (decision.state() != Decision.State.ENACTED) {
-                throw new IOException("The budgets of publisher IDs could not be raised: " + decision);
+                throw new IOException("The limits could not be raised: " + decision);
             }
         } catch (ExecutionException e) {
-            throw new IOException("The budgets of publisher IDs could not be raised: " + e.getCause(), e);
+            throw new IOException("The limits could not be raised: " + e.getCause(), e);
         }
     }
 
@@ -193,12 +197,10 @@ final class TallystickClients implements BenchClients {
             Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         TallyClient client = connect(identity, clientOptions);
         // A named ID, because workloads send messages again under their sequence numbers.
-        var publisher = new TallystickPublisher(
-                client,
-                client.newPublisher(
+        var publisher = new TallystickPublisher(opener, client.newPublisher(
                         PublisherOptions.DEFAULT.withInstance(0).withBufferBytes(options.publisherBufferBytes())),
                 topic);
-        return client.topic(topic.name()).thenApply(_ -> publisher);
+        return client.topic(topic.name()).thenCompose(_ -> options.encrypted() ? opener.load(client, exchange) : CompletableFuture.completedFuture(null)).thenApply(_ -> publisher);
     }
 
     @Override

@@ -16,11 +16,11 @@ import org.tallystick.client.model.Receipt;
 /** The library's publisher, as the runner drives it. */
 final class TallystickPublisher implements BenchPublisher {
     private final org.tallystick.client.Publisher publisher;
-    private final TallyClient client;
+    private final ReceiptOpener opener;
     private final TopicSpec topic;
 
-    TallystickPublisher(TallyClient client, org.tallystick.client.Publisher publisher, TopicSpec topic) {
-        this.client = client;
+    TallystickPublisher(ReceiptOpener opener, org.tallystick.client.Publisher publisher, TopicSpec topic) {
+        this.opener = opener;
         this.publisher = publisher;
         this.topic = topic;
     }
@@ -53,15 +53,8 @@ final class TallystickPublisher implements BenchPublisher {
                 return;
             }
             byte[] chainHash = receipt.chainHash().encode();
-            if (outcome.wantsReceipt() && receipt.isSealed()) {
-                // One that cannot be opened is saved as it is, and the check of the history then rejects it.
-                client.open(receipt)
-                        .exceptionally(_ -> receipt)
-                        .thenAccept(opened -> outcome.receipt(receipt.offset(), chainHash, opened.encode()));
-            } else if (outcome.wantsReceipt()) {
-                outcome.receipt(receipt.offset(), chainHash, receipt.encode());
-            }
-            outcome.acknowledged(receipt.sequence(), receipt.offset(), chainHash);
+            if (outcome.wantsReceipt()) { outcome.receipt(receipt.offset(), chainHash, opener.open(receipt).encode()); }
+outcome.acknowledged(receipt.sequence(), receipt.offset(), chainHash);
         }));
         return accepted.isPresent();
     }
