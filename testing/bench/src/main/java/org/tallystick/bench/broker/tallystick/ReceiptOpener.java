@@ -20,21 +20,29 @@ import org.tallystick.node.local.ExchangeFolder;
  * would verify each first, which would count as the clients' cost.
  */
 final class ReceiptOpener {
-private final Map<String, TopicKeys> keysByTopic = new ConcurrentHashMap<>();
-private @Nullable CompletableFuture<?> loaded;
+    private final Map<String, TopicKeys> keysByTopic = new ConcurrentHashMap<>();
+    private @Nullable CompletableFuture<?> loaded;
 
-/** The first caller's client reads the keys of all topics. */
-synchronized CompletableFuture<Void> load(TallyClient client, ExchangeFolder exchange) {
-if (loaded == null) {
-ClientProfile reader = exchange.issue(0, "auditor");
-var holder = new KeyHolder(new Identity(reader.roster(), reader.credential(), reader.keys(), reader.keyring()));
-loaded = client.governance().read(catalog -> {
-catalog.topics().forEach(topic -> keysByTopic.put(topic.name(), new TopicKeys(topic, catalog, holder)));
-return true; }); }
-return loaded.thenAccept(_ -> {}); }
+    /** The first caller's client reads the keys of all topics. */
+    synchronized CompletableFuture<Void> load(TallyClient client, ExchangeFolder exchange) {
+        if (loaded == null) {
+            ClientProfile reader = exchange.issue(0, "auditor");
+            var holder =
+                    new KeyHolder(new Identity(reader.roster(), reader.credential(), reader.keys(), reader.keyring()));
+            loaded = client.governance().read(catalog -> {
+                catalog.topics().forEach(topic -> keysByTopic.put(topic.name(), new TopicKeys(topic, catalog, holder)));
+                return true;
+            });
+        }
+        return loaded.thenAccept(_ -> {});
+    }
 
-Receipt open(Receipt receipt) {
-if (!receipt.isSealed()) { return receipt; }
-TopicKeys keys = Objects.requireNonNull(keysByTopic.get(receipt.topic()));
-return receipt.openedWith(keys.messageKey(SealedRecord.decode(ByteBuffer.wrap(receipt.record())), receipt.origin())); }
+    Receipt open(Receipt receipt) {
+        if (!receipt.isSealed()) {
+            return receipt;
+        }
+        TopicKeys keys = Objects.requireNonNull(keysByTopic.get(receipt.topic()));
+        return receipt.openedWith(
+                keys.messageKey(SealedRecord.decode(ByteBuffer.wrap(receipt.record())), receipt.origin()));
+    }
 }

@@ -1,6 +1,5 @@
 package org.tallystick.bench.broker.tallystick;
 
-import org.tallystick.ledger.governance.SetLimit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +30,7 @@ import org.tallystick.ledger.governance.FoundingLimits;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
@@ -46,12 +46,12 @@ final class TallystickClients implements BenchClients {
 
     private static final long ROOM_FOR_GRANTS_BYTES = 64L * Limits.MIB;
 
-private final ExchangeFolder exchange;
+    private final ExchangeFolder exchange;
     private final Options options;
     private final ClientOptions clientOptions;
     private final ClientRuntime runtime;
     private final ReceiptOpener opener = new ReceiptOpener();
-private final MoveLog moves = new MoveLog();
+    private final MoveLog moves = new MoveLog();
     private final PartitionNumbers partitionNumbers;
 
     TallystickClients(ExchangeFolder exchange, Options options) {
@@ -77,7 +77,10 @@ private final MoveLog moves = new MoveLog();
     public void createTopics() throws IOException, InterruptedException {
         if (options.encrypted()) {
             announceKeys();
-enact(exchange.roster().memberNames().stream().<Change>map(name -> new SetLimit(Limit.GOVERNANCE_BYTES, name, ROOM_FOR_GRANTS_BYTES)).toList()); }
+            enact(exchange.roster().memberNames().stream()
+                    .<Change>map(name -> new SetLimit(Limit.GOVERNANCE_BYTES, name, ROOM_FOR_GRANTS_BYTES))
+                    .toList());
+        }
         // One member owns as many as its limits allow, and then the next.
         long maxPartitions = FoundingLimits.of(Limit.PARTITIONS, exchange.roster())
                 * exchange.roster().groups().size();
@@ -136,11 +139,7 @@ enact(exchange.roster().memberNames().stream().<Change>map(name -> new SetLimit(
     private void enact(List<Change> changes) throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity(Courier.NAME, 0), clientOptions)) {
             Decision decision = client.governance()
-                    .propose(
-                            exchange.authority(0),
-                            "Room for the workload",
-                            Governance.USUAL_VALIDITY,
-                            changes)
+                    .propose(exchange.authority(0), "Room for the workload", Governance.USUAL_VALIDITY, changes)
                     .get();
             for (int member = 1; decision.state() == Decision.State.OPEN; member++) {
                 decision = client.governance()
@@ -197,10 +196,15 @@ enact(exchange.roster().memberNames().stream().<Change>map(name -> new SetLimit(
             Identity identity, TopicSpec topic, double partitionBytesPerSecond) {
         TallyClient client = connect(identity, clientOptions);
         // A named ID, because workloads send messages again under their sequence numbers.
-        var publisher = new TallystickPublisher(opener, client.newPublisher(
+        var publisher = new TallystickPublisher(
+                opener,
+                client.newPublisher(
                         PublisherOptions.DEFAULT.withInstance(0).withBufferBytes(options.publisherBufferBytes())),
                 topic);
-        return client.topic(topic.name()).thenCompose(_ -> options.encrypted() ? opener.load(client, exchange) : CompletableFuture.completedFuture(null)).thenApply(_ -> publisher);
+        return client.topic(topic.name())
+                .thenCompose(_ ->
+                        options.encrypted() ? opener.load(client, exchange) : CompletableFuture.completedFuture(null))
+                .thenApply(_ -> publisher);
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.broker.BenchPublisher;
 import org.tallystick.bench.broker.TopicSpec;
-import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
@@ -53,8 +52,11 @@ final class TallystickPublisher implements BenchPublisher {
                 return;
             }
             byte[] chainHash = receipt.chainHash().encode();
-            if (outcome.wantsReceipt()) { outcome.receipt(receipt.offset(), chainHash, opener.open(receipt).encode()); }
-outcome.acknowledged(receipt.sequence(), receipt.offset(), chainHash);
+            if (outcome.wantsReceipt()) {
+                outcome.receipt(
+                        receipt.offset(), chainHash, opener.open(receipt).encode());
+            }
+            outcome.acknowledged(receipt.sequence(), receipt.offset(), chainHash);
         }));
         return accepted.isPresent();
     }
