@@ -1,8 +1,9 @@
 package org.tallystick.client.model;
 
-import com.google.crypto.tink.subtle.AesGcmJce;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.InvalidAlgorithmParameterException;
+import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -18,8 +19,9 @@ import org.tallystick.ledger.governance.TopicKeyId;
  *
  * @param salt with the topic's key, it gives the message's key
  * @param commitment the hash of the message's key. AES-GCM alone would let one ciphertext open under two keys, as two texts
+ * @param ciphertext a view of the record that it was decoded from
  */
-public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, byte[] ciphertext) {
+public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, ByteBuffer ciphertext) {
     public static final int SALT_BYTES = 24;
     public static final int KEY_BYTES = 32;
     private static final int HEADER_BYTES = 1 + TopicKeyId.BYTES + SALT_BYTES + Digest.BYTES;
@@ -30,28 +32,47 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, byt
     private static final int MARK = 0x80;
 
     /** A key encrypts one text only, because the salt is a keyed hash of that text and its origin. So the nonce can be fixed. */
-    private static final byte[] NONCE = new byte[12];
+    private static final GCMParameterSpec NONCE = new GCMParameterSpec(8 * TAG_BYTES, new byte[12]);
+
+    /** The JDK's, which is what Tink calls. Tink's own interface draws the nonce, and a resend must have the same bytes (P4). */
+    private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(SealedRecord::newCipher);
+
+    private static Cipher newCipher() {
+        try {
+            return Cipher.getInstance("AES/GCM/NoPadding");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Every Java runtime has AES-GCM", e);
+        }
+    }
+
+    private static Cipher cipherFor(int mode, byte[] messageKey, RecordOrigin origin) throws GeneralSecurityException {
+        var key = new SecretKeySpec(messageKey, "AES");
+        Cipher cipher = CIPHER.get();
+        try {
+            cipher.init(mode, key, NONCE);
+        } catch (InvalidAlgorithmParameterException repeated) {
+            // A cipher refuses to encrypt twice running under one key and nonce, as it must for a resend.
+            cipher = newCipher();
+            cipher.init(mode, key, NONCE);
+        }
+        cipher.updateAAD(origin.encode());
+        return cipher;
+    }
 
     /** @param messageKey one that is never used for another text or origin */
     public static byte[] seal(TopicKeyId keyId, byte[] salt, byte[] messageKey, RecordOrigin origin, byte[] plain) {
+        byte[] header = new ByteWriter(HEADER_BYTES)
+                .u8(MARK)
+                .put(keyId)
+                .raw(salt)
+                .put(commitmentTo(messageKey))
+                .toArray();
+        byte[] record = Arrays.copyOf(header, plain.length + OVERHEAD_BYTES);
         try {
-            // Tink draws its own nonce, and a resend must have the same bytes (P4). A cipher that is kept refuses to
-            // repeat itself.
-            var cipher = Cipher.getInstance("AES/GCM/NoPadding");
-            cipher.init(
-                    Cipher.ENCRYPT_MODE,
-                    new SecretKeySpec(messageKey, "AES"),
-                    new GCMParameterSpec(8 * TAG_BYTES, NONCE));
-            cipher.updateAAD(origin.encode());
-            return new ByteWriter(plain.length + OVERHEAD_BYTES)
-                    .u8(MARK)
-                    .put(keyId)
-                    .raw(salt)
-                    .put(commitmentTo(messageKey))
-                    .raw(cipher.doFinal(plain))
-                    .toArray();
+            cipherFor(Cipher.ENCRYPT_MODE, messageKey, origin).doFinal(plain, 0, plain.length, record, HEADER_BYTES);
+            return record;
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("Every Java runtime has AES-GCM", e);
+            throw new IllegalStateException("AES-GCM takes any text", e);
         }
     }
 
@@ -61,11 +82,14 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, byt
 
     /** @throws MalformedException if the publisher logged something else, which no broker checks */
     public static SealedRecord decode(ByteBuffer record) {
-        return ByteReader.decode(record, in -> {
-            MalformedException.require(
-                    in.remaining() >= OVERHEAD_BYTES && in.u8() == MARK, "its publisher did not encrypt it");
-            return new SealedRecord(TopicKeyId.read(in), in.raw(SALT_BYTES), Digest.read(in), in.raw(in.remaining()));
-        });
+        var in = new ByteReader(record);
+        MalformedException.require(
+                in.remaining() >= OVERHEAD_BYTES && in.u8() == MARK, "its publisher did not encrypt it");
+        return new SealedRecord(
+                TopicKeyId.read(in),
+                in.raw(SALT_BYTES),
+                Digest.read(in),
+                record.slice(record.position() + HEADER_BYTES, record.remaining() - HEADER_BYTES));
     }
 
     /** @throws MalformedException unless it was sealed with this key, for this origin */
@@ -73,13 +97,9 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, byt
         MalformedException.require(
                 commitmentTo(messageKey).equals(commitment), "its publisher sealed it with another key");
         try {
-            return new AesGcmJce(messageKey)
-                    .decrypt(
-                            new ByteWriter(NONCE.length + ciphertext.length)
-                                    .raw(NONCE)
-                                    .raw(ciphertext)
-                                    .toArray(),
-                            origin.encode());
+            var plain = ByteBuffer.allocate(ciphertext.remaining() - TAG_BYTES);
+            cipherFor(Cipher.DECRYPT_MODE, messageKey, origin).doFinal(ciphertext.duplicate(), plain);
+            return plain.array();
         } catch (GeneralSecurityException e) {
             throw new MalformedException("its publisher sealed it wrongly, or copied another message");
         }

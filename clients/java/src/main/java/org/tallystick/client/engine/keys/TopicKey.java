@@ -3,12 +3,12 @@ package org.tallystick.client.engine.keys;
 import com.google.crypto.tink.prf.Prf;
 import com.google.crypto.tink.subtle.PrfHmacJce;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import javax.crypto.spec.SecretKeySpec;
 import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.config.KeyWrapping;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.TopicKeyId;
@@ -37,13 +37,20 @@ final class TopicKey implements RecordSealer {
 
     @Override
     public byte[] seal(RecordOrigin origin, byte[] plain) {
-        byte[] salt = compute(salts, new ByteWriter().put(origin).raw(plain).toArray(), SealedRecord.SALT_BYTES);
+        byte[] salt = compute(salts, joined(origin, plain), SealedRecord.SALT_BYTES);
         return SealedRecord.seal(id, salt, messageKey(origin, salt), origin, plain);
     }
 
     /** The origin counts, or a record with a copied salt could get a reader to disclose the key of the original. */
     byte[] messageKey(RecordOrigin origin, byte[] salt) {
-        return compute(messageKeys, new ByteWriter().put(origin).raw(salt).toArray(), SealedRecord.KEY_BYTES);
+        return compute(messageKeys, joined(origin, salt), SealedRecord.KEY_BYTES);
+    }
+
+    private static byte[] joined(RecordOrigin origin, byte[] rest) {
+        byte[] start = origin.encode();
+        byte[] whole = Arrays.copyOf(start, start.length + rest.length);
+        System.arraycopy(rest, 0, whole, start.length, rest.length);
+        return whole;
     }
 
     static Prf hmac(byte[] key) {
