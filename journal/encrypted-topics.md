@@ -30,7 +30,8 @@ Microseconds for one encryption under a fresh key, in a plain loop on a busy mac
 | The JDK's AES-GCM, with a new `Cipher` | 5.4 | 2.6 | 6.4 |
 
 AES-SIV is Tink's only public deterministic cipher. A message and its four deliveries would cost 40 microseconds with it, where a tenth of the clients' CPU is about 15.
-So records are opened with Tink's AES-GCM, and sealed with the JDK's, which is what Tink itself calls. HPKE, HKDF and HMAC are Tink's.
+So records go through the JDK's AES-GCM, which is what Tink itself calls. HPKE, HKDF, HMAC and the AES-SIV in a grant are Tink's.
+On a quieter machine, opening 1,000 bytes under a fresh key took 1.57 microseconds with Tink's class, 1.14 with a kept `Cipher`, and 1.49 with ChaCha20-Poly1305.
 
 ## What failed
 
@@ -55,4 +56,10 @@ The first draft passed its 19 tests. Two readers who had not written it then wen
 | A following group's acknowledgements renewed the lease for ever after a recovery of group 0, which gives out heights again. | Any other height takes a quorum, and so do nine minutes. |
 | The lease outlasted a suspended machine. | A leap of the wall clock ends it. |
 | Any governance record made every busy publisher ask seven members. Any announcement made every client unwrap its keys again, and their number had no bound. | In group 0 the publisher reads on from one member. An authority key announces once, and only the owner's announcements count as news. |
-| An opened receipt can show a text that no reader could open. | That stays, and the verifiers say so. To rule it out, the court would need the topic's key or a verifiable random function, which Tink lacks. |
+| An opened receipt can show a text that no reader could open. | That stays, and the verifiers say so. They refuse a key for a plain topic, since a placement now says whether its topic is encrypted. To rule it out, the court would need the topic's key or a verifiable random function, which Tink lacks. |
+
+## In the simulator
+
+`--secrets` adds an encrypted topic whose owner keeps changing its readers, and one in four mixed seeds draws it. Its audit opens every record from the owner's authority key alone, by the reference and without any grant.
+Tink's HPKE cannot be seeded, so the simulator wraps keys with Bouncy Castle's, which also shows that both speak RFC 9180. For the same reason a grant's earlier keys went from AES-GCM to AES-SIV.
+The first 42 seeds, 30 of them mixed, found nothing. A run in which a recovery loses decisions ends there, so `EncryptionThroughOutagesTest` has that case on real processes.

@@ -53,7 +53,9 @@ class ArchitectureTest {
             // Test code. The checker judges the rest, so it shares no code with it.
             Map.entry("checker", List.of()),
             Map.entry("knownbugs", List.of()),
-            Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client", "node", "faults")),
+            Map.entry(
+                    "simulator",
+                    List.of("ledger", "config", "consensus", "storage", "serving", "client", "node", "faults")),
             Map.entry(
                     "stories",
                     List.of(

@@ -108,7 +108,7 @@ public final class ReceiptVerifier {
         require(partition == header.partition(), "the slice is for another partition than its batch");
         require((long) recordsBefore + count <= header.recordCount(), "the slice reaches beyond its batch");
         long sequence = firstSequence + inSlice.index();
-        byte[] plain = in.remaining() == 0
+        byte[] plain = in.remaining() != RecordFormat.KEY_BYTES
                 ? record
                 : RecordFormat.open(record, in.raw(RecordFormat.KEY_BYTES), partition, publisherId, sequence);
         require(in.remaining() == 0, "bytes are left over");

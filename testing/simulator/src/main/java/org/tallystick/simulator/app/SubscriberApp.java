@@ -60,7 +60,7 @@ public final class SubscriberApp implements SimulatedApp {
                 received.add(message);
             }
 
-            /** The audit fails if an honest app sent it, since it then has no content. */
+            // The audit fails if an honest app sent it, since it then has no content.
             @Override
             public void onUnreadable(ClientException error) {
                 onMessage(error.unreadable().orElseThrow());
