@@ -58,6 +58,9 @@ The first draft passed its 19 tests. Two readers who had not written it then wen
 | Any governance record made every busy publisher ask seven members. Any announcement made every client unwrap its keys again, and their number had no bound. | In group 0 the publisher reads on from one member. An authority key announces once, and only the owner's announcements count as news. |
 | An opened receipt can show a text that no reader could open. | That stays, and the verifiers say so. They refuse a key for a plain topic, since a placement now says whether its topic is encrypted. To rule it out, the court would need the topic's key or a verifiable random function, which Tink lacks. |
 
+A third reader found nothing that two members can do, and two more leaks to a quorum, both in `SecondGovernanceLogTest`. Signing the name was not enough: seeds and wrapped keys went by the topic's ID alone, which a second log can give to another topic.
+They now go by its name and owner too. And `open` took receipts under retired keys, which their thieves can forge.
+
 ## In the simulator
 
 `--secrets` adds an encrypted topic whose owner keeps changing its readers, and one in four mixed seeds draws it. Its audit opens every record from the owner's authority key alone, by the reference and without any grant.

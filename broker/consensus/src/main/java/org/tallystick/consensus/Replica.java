@@ -1,10 +1,12 @@
 package org.tallystick.consensus;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.catchup.AbandonedBatches;
@@ -33,10 +35,10 @@ import org.tallystick.consensus.evidence.EvidenceFinder;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.ControlledShutdown;
 import org.tallystick.consensus.health.DiskState;
-import org.tallystick.consensus.health.Evictions;
 import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
+import org.tallystick.consensus.health.JointChanges;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
@@ -83,6 +85,8 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.StandingQuery;
+import org.tallystick.consensus.message.StandingReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -91,6 +95,8 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
@@ -126,7 +132,7 @@ public final class Replica {
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
     private final PreferredLeaders preferredLeaders;
-    private final Evictions evictions;
+    private final JointChanges jointChanges;
     private final ControlledShutdown shutdown;
     private final Rejoins rejoins;
 
@@ -156,6 +162,9 @@ public final class Replica {
 
     /** The members that have answered from a group above. */
     private final BitSet ancestorsHeard = new BitSet();
+
+    /** Local clients' slices of this turn. */
+    private final List<AuthenticSlice> submissions = new ArrayList<>();
 
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
@@ -215,12 +224,21 @@ public final class Replica {
         checkpointSchedule =
                 new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
-        evictions = new Evictions(env, partitions, peers, pacemaker);
+        jointChanges = new JointChanges(env, core, peers, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
         requestTimers = new RequestTimers(
-                env, backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
+                env,
+                partitions.all(),
+                backlogs,
+                peers,
+                timeout,
+                lateness,
+                lag,
+                checkpointSchedule,
+                requests,
+                pacemaker);
         proposer =
                 new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
@@ -270,14 +288,31 @@ public final class Replica {
         return shutdown.proceed();
     }
 
-    /** A slice from a client of this node. Without a quorum in reach it is refused (P5), and so it is while its app may have been revoked unseen. */
+    /** A slice from a client of this node. It is taken at the end of the turn. */
     public void onSubmission(AuthenticSlice slice) {
+        submissions.add(slice);
+    }
+
+    /** Without a quorum in reach a slice is refused (P5), and so it is while its app may have been revoked unseen. */
+    private void takeSubmissions() {
         boolean isJustBack =
                 governanceFetcher != null && governanceFetcher.parentCheck().isJustBack();
-        if (peers.standing() == Standing.CURRENT && !isJustBack) {
-            requests.add(slice, env.self());
-        } else {
-            env.effects().refused(slice.submission().header(), Refusal.UNAVAILABLE);
+        prefetchFor(submissions);
+        for (AuthenticSlice slice : submissions) {
+            if (peers.standing() == Standing.CURRENT && !isJustBack) {
+                requests.add(slice, env.self());
+            } else {
+                env.effects().refused(slice.submission().header(), Refusal.UNAVAILABLE);
+            }
+        }
+        submissions.clear();
+    }
+
+    private void prefetchFor(List<AuthenticSlice> slices) {
+        if (slices.size() > 1) {
+            var contents = new ArrayList<Slice>(slices.size());
+            slices.forEach(slice -> contents.add(slice.submission().slice()));
+            core.prefetchFor(contents);
         }
     }
 
@@ -295,23 +330,31 @@ public final class Replica {
         badSignatures.raise(inspected);
         switch (inspected.message()) {
             case Relay relay -> {
+                prefetchFor(inspected.slices());
                 inspected.slices().forEach(slice -> requests.add(slice, sender));
                 if (!relay.isLate()) {
+                    Consumer<Partition> onRelayed = pacemaker::onRelayed;
                     relay.submissions()
-                            .forEach(each ->
-                                    partitions.ifHosted(each.slice().header().partition(), pacemaker::onRelayed));
+                            .forEach(each -> partitions.ifHosted(each.slice().partition(), onRelayed));
                 }
             }
             case BadSignature _ -> {}
             case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
-                for (Proposal.Entry entry : proposal.entries()) {
-                    partitions.ifHosted(entry.batch().partition(), in -> locks.onProposed(sender, in, entry.view()));
-                }
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
+                Bundle bundle = proposal.bundle();
+                for (int i = 0; i < bundle.size(); i++) {
+                    Partition partition = partitions.get(bundle.partitionAt(i));
+                    if (partition != null) {
+                        locks.onProposed(sender, partition, bundle.viewAt(i));
+                    }
+                }
             }
-            case Envelope envelope -> core.onEnvelope(envelope);
+            case Envelope envelope -> {
+                peers.onEnvelopeHeard();
+                core.onEnvelope(envelope);
+            }
             case Heartbeat heartbeat -> {
                 heartbeats.receive(peer, heartbeat);
                 core.onHeartbeat(sender, heartbeat, inspected.recoverySigners());
@@ -335,6 +378,8 @@ public final class Replica {
                         chain.proof().leaf().partition(),
                         in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
             case LaneProbe probe -> lanes.onProbe(sender, probe);
+            // The node answers these itself.
+            case StandingQuery _, StandingReply _ -> {}
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> env.effects().serveHistory(sender, query);
             case EvidenceNotice _ -> evidence.keep(inspected.proven());
@@ -428,14 +473,20 @@ public final class Replica {
         strain.onSynced();
         proposer.onFlushed();
         core.onFlushed(envelopes);
+        if (!envelopes.isEmpty()) {
+            peers.onEnvelopeSent();
+        }
     }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
+        takeSubmissions();
         deferred.resume();
         requests.takeUpWhatWaits();
         followUpChanges();
         if (clock.now >= nextTickAt()) {
+            core.timeRoundsFrom(clock.now - RequestTimers.UNTIMED_MICROS);
+            followUpChanges();
             tick();
             followUpChanges();
         }
@@ -452,7 +503,8 @@ public final class Replica {
     }
 
     private long nextTickAt() {
-        return requestTimers.isIdle() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
+        boolean isIdle = requestTimers.isIdle() && !core.hasUntimedRounds();
+        return Math.min(isIdle ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS, peers.nextUpdateAt(tickedAt));
     }
 
     private void tick() {
@@ -472,12 +524,13 @@ public final class Replica {
             // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
             partitions.all().forEach(core::abandonProposals);
         }
-        pacemaker.tick(partitions.all());
+        jointChanges.tick();
+        pacemaker.tick();
         requestTimers.tick();
         locks.tick();
         uncertifiedBytes.tick(clock.now);
         if (isHeartbeatDue || heartbeats.hasNews()) {
-            heartbeats.send();
+            heartbeats.send(isHeartbeatDue);
         }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
@@ -501,7 +554,6 @@ public final class Replica {
             summaries.step();
             evidence.step();
             preferredLeaders.step();
-            evictions.step();
             shutdown.step();
         }
     }
@@ -712,6 +764,10 @@ public final class Replica {
         return known == null ? 0 : known.view();
     }
 
+    public Standing standing() {
+        return peers.standing();
+    }
+
     /** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
     public long heightOwed(int id) {
         Partition partition = partitions.get(id);
@@ -746,14 +802,13 @@ public final class Replica {
             Checkpoint checkpoint = batch.checkpoint();
             if (checkpoint != null
                     && partition.chain.dropsRecords(checkpoint)
-                    && !partition.isDeletedAt(batch.header().governanceHeight())
+                    && !partition.isDeletedAt(batch.governanceHeight())
                     && !mayPrepareTrims()) {
                 hasHeldATrim = true;
                 return false;
             }
             return disk.space().mayPrepare(batch)
-                    && (checkpoint != null
-                            || mayPrepareRecords(partition, batch.header().governanceHeight()))
+                    && (checkpoint != null || mayPrepareRecords(partition, batch.governanceHeight()))
                     && diskShares.mayPrepare(batch)
                     && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }
@@ -771,6 +826,11 @@ public final class Replica {
         @Override
         public long oldestLiveAsk(Partition partition) {
             return pacemaker.oldestLiveAsk(partition);
+        }
+
+        @Override
+        public boolean mayStartFromHead(Partition partition) {
+            return !pacemaker.isLeftToItsTimer(partition);
         }
 
         @Override
@@ -811,18 +871,18 @@ public final class Replica {
         public void onCertified(Partition partition, List<Batch> batches) {
             certifiedBatches += batches.size();
             requests.onCertified(partition, batches);
-            timeout.timesOf(partition).onCertificate(clock.now, batches);
+            requestTimers.onCertified(partition, batches);
             heartbeats.announce(partition);
         }
 
         @Override
         public long prefetch(Partition partition) {
-            return requestTimers.prefetch(partition);
+            return timeout.timesOf(partition).prefetch() + requests.prefetch(partition);
         }
 
         @Override
-        public void onLiveBatch(int leader, Batch batch) {
-            quotas.onLogged(batch, leader);
+        public void onLiveBatches(int leader, List<Batch> batches) {
+            quotas.onLogged(batches, leader);
         }
 
         @Override

@@ -23,6 +23,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Roster;
@@ -44,6 +45,7 @@ public final class Core {
     private final Checkpoints checkpoints;
     private final Certification certification;
     private final Rounds rounds;
+    private final Prefetch prefetch;
     private final Ordering ordering;
     private final ViewChanges viewChanges;
     private final Amnesia amnesia;
@@ -78,8 +80,9 @@ public final class Core {
         certification = new Certification(partitions, epochs, shared, effects);
         rounds = new Rounds(seat.size());
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
-        ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
-        viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
+        prefetch = new Prefetch(partitions, listener);
+        ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification, prefetch);
+        viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
         follower = seat.ordersGovernance()
@@ -134,6 +137,8 @@ public final class Core {
                 case Statement.ViewChange change ->
                     partitions.ifHosted(
                             change.partition(), in -> viewChanges.onViewChange(in, change, envelope, index));
+                case Statement.LockHeight lock ->
+                    partitions.ifHosted(lock.partition(), in -> viewChanges.onLockHeight(envelope.signer(), in, lock));
                 case Statement.Progress progress -> {
                     var signed = new Signed<>(progress, envelope.proofOf(i));
                     if (signed.signer() != seat.member()
@@ -274,6 +279,20 @@ public final class Core {
         }
     }
 
+    /** A round needs no timer as long as it is young. Those that arrived by this time have their partitions looked at from now on. */
+    public void timeRoundsFrom(long arrivedBy) {
+        rounds.timeThoseFrom(arrivedBy);
+    }
+
+    public boolean hasUntimedRounds() {
+        return rounds.hasUntimed();
+    }
+
+    /** Only brings what it takes to judge these slices into the processor's cache. */
+    public void prefetchFor(List<Slice> slices) {
+        prefetch.forJudging(slices);
+    }
+
     /** Shows the open slots of each peer's round that arrived by this time, once. */
     public void forEachLateSlot(long arrivedBy, BiConsumer<Partition, Slot> action) {
         rounds.forEachLateSlot(arrivedBy, seat.member(), action);
@@ -327,7 +346,17 @@ public final class Core {
     }
 
     public void repeatViewChange(Partition partition) {
-        viewChanges.announce(partition);
+        viewChanges.repeat(partition);
+    }
+
+    /** For a peer that may have missed the start of the present view. */
+    public void repeatLockHeight(Partition partition) {
+        viewChanges.stateLockHeight(partition);
+    }
+
+    /** True if, as far as this replica can tell, the next view could start without any locks being shown. That costs far less. */
+    public boolean needsNoNewView(Partition partition) {
+        return viewChanges.needsNoNewView(partition);
     }
 
     public void broadcastNewViews() {

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.env;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
@@ -13,6 +14,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
@@ -33,7 +35,7 @@ public interface Effects {
      */
     void absent(long members);
 
-    /** Bit m is set while member m has missed a heartbeat that the rest of a quorum has sent. It is only a hint for its clients. */
+    /** Bit m is set while member m is silent, and the rest of a quorum goes on without it. It is only a hint for its clients. */
     default void missed(long members) {}
 
     /** Asks this member's node in a group above this one. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0. */
@@ -51,6 +53,15 @@ public interface Effects {
      * reach {@link History} only with the next flush. The supplier is thread-safe; calling it cuts the certificate.
      */
     void certified(List<Batch> batches, Supplier<CertifiedRange> range);
+
+    /**
+     * The same for a lone batch that its own leaf certifies, which is the usual case. A bundle's leaves come in their order, and share
+     * {@code certificates}, which is thread-safe.
+     */
+    default void certified(Batch batch, IntFunction<QuorumProof> certificates, int leaf) {
+        List<Batch> batches = List.of(batch);
+        certified(batches, () -> new CertifiedRange(batches, certificates.apply(leaf)));
+    }
 
     /** A local client's slice can never be logged, as the log has passed it. Show the client what the log holds. */
     void passed(SliceHeader slice);

@@ -159,7 +159,7 @@ public final class EncryptionEngine {
     /** Otherwise a rival could pass one message off as another, which is in dispute, and get its key. */
     private void requireLogged(Receipt receipt, Topic topic) {
         try {
-            receipt.verifyLogged(trusted.roster());
+            InvalidProofException.check(receipt.examine(trusted.roster()).isConclusive(), "it rests on retired keys, so renew it first with `tally anchor`");
             InvalidProofException.check(
                     receipt.provenance().placement().firstPartition() == topic.firstPartition(),
                     "a recovery has lost its topic");
@@ -171,7 +171,7 @@ public final class EncryptionEngine {
 
     private CompletableFuture<Topic> find(String name) {
         var result = new CompletableFuture<Topic>();
-        topics.findKept(name, routes.requestDeadline(), result::complete, result::completeExceptionally);
+        topics.describe(name, routes.requestDeadline(), result::complete, result::completeExceptionally);
         return result;
     }
 

@@ -102,7 +102,7 @@ public final class GrantWriter {
             }
         });
         byte[] partitioning = Objects.requireNonNullElse(
-                before.partitioning(), secret.derive("partitioning", out -> out.u32(topic.firstPartition())));
+                before.partitioning(), secret.derive("partitioning", KeyHolder.identityOf(topic)));
         byte[] context = holder.wrappingContext(topic, id);
         List<KeyGrant.WrappedKey> wrapped =
                 recipients.stream().map(one -> wrap(wrapper, key, one, context)).toList();
@@ -130,7 +130,7 @@ public final class GrantWriter {
     }
 
     private static byte[] seedOf(MemberSecret secret, Topic topic, TopicKeyId.Series series) {
-        return secret.derive("series", out -> out.u32(topic.firstPartition()).put(series));
+        return secret.derive("series", out -> out.put(KeyHolder.identityOf(topic)).put(series));
     }
 
     private static ClientException noKey(String why) {

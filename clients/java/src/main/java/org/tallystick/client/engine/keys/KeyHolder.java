@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.keys;
 
+import org.tallystick.ledger.codec.Encodable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -69,11 +70,13 @@ public final class KeyHolder {
         return keys;
     }
 
-    /** Binds a wrapped key to its topic, so that another owner cannot hand it out as its own. */
+    /** In a second governance log, which a quorum could certify, the same ID may be that of another name or owner. */
+static Encodable identityOf(Topic topic) { return out -> out.string(topic.name()).string(topic.owner()).u32(topic.firstPartition()); }
+
+/** Binds a wrapped key to its topic, so that another owner cannot hand it out as its own. */
     byte[] wrappingContext(Topic topic, TopicKeyId id) {
         return new ByteWriter()
-                .put(exchange())
-                .u32(topic.firstPartition())
+                .put(exchange()).put(identityOf(topic))
                 .put(id)
                 .toArray();
     }

@@ -201,7 +201,7 @@ final class TallystickClients implements BenchClients {
                 client.newPublisher(
                         PublisherOptions.DEFAULT.withInstance(0).withBufferBytes(options.publisherBufferBytes())),
                 topic);
-        return client.topic(topic.name())
+        return client.prepareToPublish(topic.name())
                 .thenCompose(_ ->
                         options.encrypted() ? opener.load(client, exchange) : CompletableFuture.completedFuture(null))
                 .thenApply(_ -> publisher);
