@@ -159,7 +159,9 @@ public final class EncryptionEngine {
     /** Otherwise a rival could pass one message off as another, which is in dispute, and get its key. */
     private void requireLogged(Receipt receipt, Topic topic) {
         try {
-            InvalidProofException.check(receipt.examine(trusted.roster()).isConclusive(), "it rests on retired keys, so renew it first with `tally anchor`");
+            InvalidProofException.check(
+                    receipt.examine(trusted.roster()).isConclusive(),
+                    "it rests on retired keys, so renew it first with `tally anchor`");
             InvalidProofException.check(
                     receipt.provenance().placement().firstPartition() == topic.firstPartition(),
                     "a recovery has lost its topic");

@@ -62,7 +62,12 @@ public final class SecretsAudit {
         SealedRecord sealed = SealedRecord.decode(ByteBuffer.wrap(record));
         TopicKeyId id = sealed.keyId();
         byte[] seed = KeyWrapping.derive(
-                ownersSecret, "series", out -> out.string(topic.name()).string(topic.owner()).u32(topic.firstPartition()).put(id.series()));
+                ownersSecret,
+                "series",
+                out -> out.string(topic.name())
+                        .string(topic.owner())
+                        .u32(topic.firstPartition())
+                        .put(id.series()));
         byte[] messageKeys = KeyWrapping.derive(KeyWrapping.derive(seed, "topic-key", id), "message-keys", id);
         try {
             var hmac = Mac.getInstance("HmacSHA256");

@@ -130,7 +130,8 @@ public final class GrantWriter {
     }
 
     private static byte[] seedOf(MemberSecret secret, Topic topic, TopicKeyId.Series series) {
-        return secret.derive("series", out -> out.put(KeyHolder.identityOf(topic)).put(series));
+        return secret.derive(
+                "series", out -> out.put(KeyHolder.identityOf(topic)).put(series));
     }
 
     private static ClientException noKey(String why) {

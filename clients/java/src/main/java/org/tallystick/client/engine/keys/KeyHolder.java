@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.keys;
 
-import org.tallystick.ledger.codec.Encodable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -11,6 +10,7 @@ import org.tallystick.client.model.Identity;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
@@ -71,13 +71,12 @@ public final class KeyHolder {
     }
 
     /** In a second governance log, which a quorum could certify, the same ID may be that of another name or owner. */
-static Encodable identityOf(Topic topic) { return out -> out.string(topic.name()).string(topic.owner()).u32(topic.firstPartition()); }
+    static Encodable identityOf(Topic topic) {
+        return out -> out.string(topic.name()).string(topic.owner()).u32(topic.firstPartition());
+    }
 
-/** Binds a wrapped key to its topic, so that another owner cannot hand it out as its own. */
+    /** Binds a wrapped key to its topic, so that another owner cannot hand it out as its own. */
     byte[] wrappingContext(Topic topic, TopicKeyId id) {
-        return new ByteWriter()
-                .put(exchange()).put(identityOf(topic))
-                .put(id)
-                .toArray();
+        return new ByteWriter().put(exchange()).put(identityOf(topic)).put(id).toArray();
     }
 }
