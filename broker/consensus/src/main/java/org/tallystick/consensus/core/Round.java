@@ -82,6 +82,10 @@ final class Round {
         return isFirst;
     }
 
+    boolean hasOwnVote(Phase phase) {
+        return !unsaid[phase.ordinal()].isEmpty();
+    }
+
     /** False once this replica has cast that vote for every leaf. */
     boolean lacksOwnVote(Phase phase) {
         return ownVotes[phase.ordinal()] < slots.length;
