@@ -15,9 +15,11 @@ import org.tallystick.client.model.Receipt;
 /** The library's publisher, as the runner drives it. */
 final class TallystickPublisher implements BenchPublisher {
     private final org.tallystick.client.Publisher publisher;
+    private final ReceiptOpener opener;
     private final TopicSpec topic;
 
-    TallystickPublisher(org.tallystick.client.Publisher publisher, TopicSpec topic) {
+    TallystickPublisher(ReceiptOpener opener, org.tallystick.client.Publisher publisher, TopicSpec topic) {
+        this.opener = opener;
         this.publisher = publisher;
         this.topic = topic;
     }
@@ -51,7 +53,8 @@ final class TallystickPublisher implements BenchPublisher {
             }
             byte[] chainHash = receipt.chainHash().encode();
             if (outcome.wantsReceipt()) {
-                outcome.receipt(receipt.offset(), chainHash, receipt.encode());
+                outcome.receipt(
+                        receipt.offset(), chainHash, opener.open(receipt).encode());
             }
             outcome.acknowledged(receipt.sequence(), receipt.offset(), chainHash);
         }));
