@@ -177,6 +177,8 @@ class ArchitectureTest {
                         "MotionVote",
                         "KeyAnnouncement",
                         "KeyGrant",
+                        "SignedStanding",
+                        "Routes",
                         "NodeReport",
                         "ApprovedRecovery$Approval");
     }
