@@ -285,6 +285,14 @@ public final class Replica {
         }
     }
 
+    /**
+     * Has it renew the views of some new partitions that it leads, once. A process that has never changed a view runs its first failover
+     * in the interpreter, and discards compiled code that all traffic uses. A restart's renewals do as well. See journal/a-warm-failover.md.
+     */
+    public void rehearseViewChanges() {
+        jointChanges.rehearse();
+    }
+
     /** Begins to give up all its partitions, for good, and says how far that has come. Call it until it is done. */
     public ShutdownProgress leave() {
         return shutdown.proceed();

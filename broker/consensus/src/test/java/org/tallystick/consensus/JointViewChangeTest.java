@@ -68,6 +68,20 @@ class JointViewChangeTest {
     }
 
     @Test
+    void aRehearsalRenewsSomeEmptyPartitionsOfALargeGroupOnce() {
+        group.hosts.forEach(host -> host.replica.rehearseViewChanges());
+        group.createPartitions(7_000);
+        timeToPublish(PARTITION);
+
+        group.runFor(10 * SECOND);
+
+        assertThat(home.replica.views().values()).containsOnly(0L, (long) MEMBERS);
+        assertThat(home.replica.views().values()).filteredOn(view -> view > 0).hasSize(MEMBERS * 800);
+        assertThat(home.replica.viewOf(PARTITION)).isZero();
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
     void aMemberThatReturnsIsToldOfTheViewsThatHaveNoCertificate() {
         group.createPartitions(700);
         group.runFor(SECOND);

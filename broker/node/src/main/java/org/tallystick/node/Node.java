@@ -114,6 +114,7 @@ public final class Node implements AutoCloseable {
                 new SecureRandom().nextLong());
         var node = new NodeAssembly(settings, platform, new OperatorLog(config.dataFolder(), meters), meters);
         assembly = node;
+        node.replica().rehearseViewChanges();
         Serving serving = node.serving();
 
         ChildLinks children =

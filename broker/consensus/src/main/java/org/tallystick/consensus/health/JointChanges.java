@@ -12,6 +12,11 @@ import org.tallystick.consensus.env.Timings;
  * given up, and all that this node must renew after its restart. Progress does not rest on it (P8). See journal/the-joint-view-change.md.
  */
 public final class JointChanges {
+    /** So many changes of its own, and its peers' too, get the code compiled. Fewer partitions are soon moved without that. */
+    private static final int REHEARSED = 800;
+
+    private static final int LEAST_PARTITIONS_TO_REHEARSE = 1_000;
+
     private final Environment env;
     private final Core core;
     private final Peers peers;
@@ -26,6 +31,7 @@ public final class JointChanges {
     private long leadersLeft;
 
     private long nextLookAt = Clock.NEVER;
+    private int rehearsalsLeft;
 
     public JointChanges(Environment env, Core core, Peers peers, Pacemaker pacemaker) {
         this.env = env;
@@ -36,6 +42,10 @@ public final class JointChanges {
         Arrays.fill(toldAt, Clock.NEVER);
         returns = new Relapses[env.seat().size()];
         Arrays.setAll(returns, _ -> new Relapses());
+    }
+
+    public void rehearse() {
+        rehearsalsLeft = REHEARSED;
     }
 
     /** Call it after {@link Peers#update}. */
@@ -68,9 +78,22 @@ public final class JointChanges {
             } else if (partition.needsRenewal() && core.needsNoNewView(partition)) {
                 pacemaker.planJointly(partition, partition.view() + env.seat().size());
                 isBusy = true;
+            } else if (rehearsalsLeft > 0 && isFitForARehearsal(partition)) {
+                rehearsalsLeft--;
+                pacemaker.planJointly(partition, partition.view() + env.seat().size());
             }
         }
         return isBusy;
+    }
+
+    /** Nothing has been published there, so a renewal holds nobody up. */
+    private boolean isFitForARehearsal(Partition partition) {
+        return core.partitions().all().size() >= LEAST_PARTITIONS_TO_REHEARSE
+                && partition.mayPropose()
+                && partition.askedView() == 0
+                && partition.chain.tipHeight() == 0
+                && partition.placedAt <= core.partitions().spreadHeight()
+                && core.needsNoNewView(partition);
     }
 
     private void note(long members) {
