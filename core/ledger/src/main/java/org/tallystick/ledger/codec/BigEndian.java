@@ -11,6 +11,10 @@ public final class BigEndian {
 
     private BigEndian() {}
 
+    public static int getU16(byte[] bytes, int at) {
+        return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
+    }
+
     public static int getInt(byte[] bytes, int at) {
         return (int) INTS.get(bytes, at);
     }

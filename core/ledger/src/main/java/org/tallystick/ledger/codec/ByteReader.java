@@ -94,22 +94,18 @@ public final class ByteReader {
     }
 
     public int u16() {
-        return u16At(take(2));
+        return BigEndian.getU16(bytes, take(2));
     }
 
     /** The u16 that lies so many bytes ahead, without moving. */
     public int peekU16(int ahead) {
         require(ahead + 2 <= end - next, ENDS_EARLY);
-        return u16At(next + ahead);
+        return BigEndian.getU16(bytes, next + ahead);
     }
 
     public long peekI64(int ahead) {
         require(ahead + 8 <= end - next, ENDS_EARLY);
         return BigEndian.getLong(bytes, next + ahead);
-    }
-
-    private int u16At(int at) {
-        return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
     }
 
     /** Reads four bytes whose top bit must be clear. */

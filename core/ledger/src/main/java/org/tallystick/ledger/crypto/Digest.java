@@ -35,7 +35,7 @@ public record Digest(long a, long b, long c, long d) implements Encodable, Compa
     }
 
     public static Digest read(ByteReader in) {
-        return new Digest(in.i64(), in.i64(), in.i64(), in.i64());
+        return in.fixed(BYTES, Digest::at);
     }
 
     @Override

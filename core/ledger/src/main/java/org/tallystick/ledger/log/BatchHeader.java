@@ -4,6 +4,7 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 import static org.tallystick.ledger.codec.MalformedException.requireU32;
 import static org.tallystick.ledger.codec.MalformedException.requireU64;
 
+import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -93,21 +94,25 @@ public record BatchHeader(
     }
 
     public static BatchHeader read(ByteReader in) {
-        int group = in.u16();
-        int levelAndEpoch = in.u32();
+        return in.fixed(BYTES, BatchHeader::at);
+    }
+
+    /** The constructor checks the ranges. */
+    private static BatchHeader at(byte[] bytes, int from) {
+        int levelAndEpoch = BigEndian.getInt(bytes, from + 2);
         return new BatchHeader(
-                group,
+                BigEndian.getU16(bytes, from),
                 levelIn(levelAndEpoch),
                 epochIn(levelAndEpoch),
-                in.u32(),
-                in.u64(),
-                in.u64(),
-                in.u32(),
-                in.u16(),
-                in.u64(),
-                in.u64(),
-                Digest.read(in),
-                Digest.read(in));
+                BigEndian.getInt(bytes, from + 6),
+                BigEndian.getLong(bytes, from + 10),
+                BigEndian.getLong(bytes, from + 18),
+                BigEndian.getInt(bytes, from + 26),
+                BigEndian.getU16(bytes, from + 30),
+                BigEndian.getLong(bytes, from + 32),
+                BigEndian.getLong(bytes, from + 40),
+                Digest.at(bytes, from + 48),
+                Digest.at(bytes, from + 80));
     }
 
     @Override

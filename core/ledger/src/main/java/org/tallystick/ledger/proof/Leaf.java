@@ -43,7 +43,6 @@ public record Leaf(int partition, long view, long height, Digest batchHash) impl
         return view != otherView ? view > otherView : height > otherHeight;
     }
 
-    /** For bytes that {@link #write} has made. */
     static Leaf at(byte[] bytes, int from) {
         return new Leaf(
                 BigEndian.getInt(bytes, from),
@@ -53,7 +52,7 @@ public record Leaf(int partition, long view, long height, Digest batchHash) impl
     }
 
     public static Leaf read(ByteReader in) {
-        return new Leaf(in.u32(), in.u64(), in.u64(), Digest.read(in));
+        return in.fixed(BYTES, Leaf::at);
     }
 
     @Override
