@@ -221,9 +221,7 @@ final class JournalScript {
                     new SequenceState(at.session() + random.nextInt(2), at.nextSequence()),
                     values,
                     random));
-            sequences.put(
-                    SampleRecords.publisher(publisher).rowKey(),
-                    SequenceState.after(slices.getLast().header()));
+            sequences.put(SampleRecords.publisher(publisher).rowKey(), SequenceState.after(slices.getLast()));
         }
         for (int row = 1; log.height() == 0 && row <= idleRows; row++) {
             slices.add(SampleRecords.slice(
