@@ -73,6 +73,15 @@ function Figures({ live }: { live: Live }) {
   );
 }
 
+/** This node's release, and the exchange's format level. */
+function versionsOf({ counters }: Live): string {
+  const release = Object.keys(counters).find((name) => name.startsWith("release."));
+  const level = counters["format.level"] ?? 0;
+  const highest = counters["format.highest-level"] ?? 0;
+  const readiness = level > 0 && highest > level ? `, ready for ${highest}` : "";
+  return `${release?.slice("release.".length) ?? "?"}, level ${level || "?"}${readiness}`;
+}
+
 function Members({ live, topics }: { live: Live; topics: Topic[] }) {
   const bands = bandsOf(live);
   const led = live.members.map(() => 0);
@@ -104,6 +113,7 @@ function Members({ live, topics }: { live: Live; topics: Topic[] }) {
               <div>
                 <span class={`pill ${tone}`}>{health}</span> <span class="faint">leads {whole(led[member]!)}</span>
               </div>
+              {member === live.self && <div class="faint">{versionsOf(live)}</div>}
             </div>
             <Band cells={bands[member]!} most={Math.max(...bands.map((band) => band.length))} {...{ live, topics }} />
           </div>

@@ -20,6 +20,9 @@ final class VersionText {
     static String level(NodeStatus status) {
         long level = status.counters().getOrDefault("format.level", 0L);
         long highest = status.counters().getOrDefault("format.highest-level", 0L);
-        return level == 0 ? "?" : level + (highest > level ? " (ready for " + highest + ")" : "");
+        long older = status.counters().getOrDefault("format.older-clients", 0L);
+        String but =
+                older == 0 ? "" : ", but " + SafeText.count(older, "client") + (older == 1 ? " is not" : " are not");
+        return level == 0 ? "?" : level + (highest > level ? " (ready for " + highest + but + ")" : "");
     }
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -42,7 +43,14 @@ final class ClientConnection implements ConnectionHandler {
         var link = new Link(port, connection, app, () -> count(true));
         session = shard.open(app, link);
         requests = port.interceptors.fromClient(app, this::serve, link.network);
+        countIfOlder(1);
         count(session.isRevoked());
+    }
+
+    private void countIfOlder(int change) {
+        if (connection.level() < FormatLevel.LATEST) {
+            port.olderClients.add(change);
+        }
     }
 
     /** Handshakes that end together may all have passed the port's check, so it is only here that a share is taken. */
@@ -83,6 +91,7 @@ final class ClientConnection implements ConnectionHandler {
     @Override
     public void onClose(Connection closed, TransportException cause) {
         session.onClosed();
+        countIfOlder(-1);
         release();
         port.dropped.record("Dropped app " + app.name(), cause);
     }

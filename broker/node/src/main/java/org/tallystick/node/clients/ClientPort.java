@@ -1,12 +1,14 @@
 package org.tallystick.node.clients;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Seat;
@@ -41,6 +43,10 @@ public final class ClientPort implements Acceptor {
     final RejectedConnections dropped;
     final Counter bytesSent;
     final Counter bytesReceived;
+
+    /** Those whose library lacks this release's latest level. They would stop if the members voted that in. */
+    final LongAdder olderClients = new LongAdder();
+
     private final int ownMember;
     private final int maxConnections;
     private final Transport transport;
@@ -65,6 +71,7 @@ public final class ClientPort implements Acceptor {
         dropped = new RejectedConnections(meters, "clients.connections-dropped");
         bytesSent = meters.counter("clients.bytes-sent");
         bytesReceived = meters.counter("clients.bytes-received");
+        Gauge.builder("format.older-clients", olderClients::sum).register(meters);
     }
 
     public static List<ShardThread> shardThreads(Transport transport) {

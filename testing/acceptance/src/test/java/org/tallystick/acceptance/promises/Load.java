@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Load implements AutoCloseable {
     private final List<TopicPartition> partitions;
     private final List<RecordedPublisher> publishers;
     private final Thread thread = new Thread(this::run, "load");
+    private final LongAccumulator longestWaitNanos = new LongAccumulator(Math::max, 0);
     private volatile boolean stopped;
     private volatile @Nullable Throwable failure;
 
@@ -54,6 +56,11 @@ final class Load implements AutoCloseable {
         recordedExchange.awaitDeliveries();
     }
 
+    /** For an acknowledgement. Print it, and assert nothing about it, since it depends on the machine. */
+    Duration longestWait() {
+        return Duration.ofNanos(longestWaitNanos.get());
+    }
+
     int outstanding() {
         return publishers.stream().mapToInt(RecordedPublisher::outstanding).sum();
     }
@@ -78,7 +85,10 @@ final class Load implements AutoCloseable {
                     publisher.resend(earlier);
                     forResend.remove(publisher);
                 } else {
-                    forResend.putIfAbsent(publisher, publisher.send(partitions.get(random.nextInt(partitions.size()))));
+                    long startNanos = System.nanoTime();
+                    RecordedPublisher.Sent sent = publisher.send(partitions.get(random.nextInt(partitions.size())));
+                    var _ = sent.receipt().thenRun(() -> longestWaitNanos.accumulate(System.nanoTime() - startNanos));
+                    forResend.putIfAbsent(publisher, sent);
                 }
             }
             Wait.pass(Duration.ofMillis(15));

@@ -1,0 +1,150 @@
+package org.tallystick.acceptance.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.checker.HistoryVerdict;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.LaunchOptions;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.local.LocalNode;
+import org.tallystick.node.local.NodeLauncher;
+
+/** Follows "To a later level" in docs/guides/deploy.md, from this build to the {@link NextRelease}. This JVM's clients are the old apps. */
+class RollingUpgradeTest {
+    private static final LaunchOptions THIS_RELEASE =
+            LaunchOptions.standard().withJvmOptions(RecordedExchange.NODE_OPTIONS);
+    private static final String TOPIC = "across-the-vote";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    private RecordedExchange recordedExchange;
+    private LocalExchange local;
+    private NextRelease next;
+    private Path files;
+
+    @Test
+    void membersUpgradeInTurnAndOneGoesBackAndThenTheyVoteTheLevelInWithNoFailedPublish() throws Exception {
+        next = new NextRelease(folder.resolve("next"));
+        try (var started = RecordedExchange.ofSeven(folder)) {
+            recordedExchange = started;
+            local = started.exchange.local();
+            files = local.folder().profileFile().getParent();
+
+            upgradeUnderTheLoadOfOldApps();
+            assertThat(newTally("status").succeeded().out())
+                    .containsPattern("(?s)( next +2 \\(ready for 3, but \\d+ clients? [a-z ]+\\).*){7}");
+            List<String> published = voteWhileANewAppPublishes();
+
+            assertThat(newTally("status").succeeded().out()).containsPattern("(?s)( next +3\\s.*){7}");
+            thereIsNoWayBackButTheNewReleaseReadsItsFolder(published);
+            oldToolsSayThatTheyAreTooOld();
+            for (LocalNode node : local.nodes()) {
+                assertThat(node.log()).contains(NextRelease.GREETED).doesNotContain("Rejected a message");
+            }
+        }
+    }
+
+    private void upgradeUnderTheLoadOfOldApps() throws Exception {
+        try (var load = Load.start(recordedExchange, recordedExchange.createTopic("releases", 14))) {
+            load.awaitProgress();
+            for (int member = 0; member < recordedExchange.members; member++) {
+                restart(member, next.node(), load);
+                if (member == 4) {
+                    // By now a quorum runs the new release.
+                    restart(1, THIS_RELEASE, load);
+                }
+            }
+            restart(1, next.node(), load);
+            System.out.println("The slowest publish took " + load.longestWait().toMillis() + " ms.");
+        }
+        HistoryVerdict historyVerdict = recordedExchange.judge();
+        assertThat(historyVerdict.acknowledged()).isEqualTo(historyVerdict.sent());
+    }
+
+    private void restart(int member, NodeLauncher release, Load load) {
+        local.node(member).stop();
+        local.node(member).start(release);
+        Wait.until(
+                "all members voted",
+                () -> local.status(member, false)
+                        .filter(status -> status.voters() == recordedExchange.members)
+                        .isPresent());
+        recordedExchange.awaitCurrent(member);
+        load.awaitProgress();
+    }
+
+    private List<String> voteWhileANewAppPublishes() {
+        newTally("topic create " + TOPIC + " --partitions 7").succeeded();
+        var lines = new ArrayList<String>();
+        try (TallyProcess publisher = next.tally(files, "publish " + TOPIC + " --receipts receipts")) {
+            CompletableFuture<Void> vote = CompletableFuture.runAsync(this::vote);
+            for (int afterTheVote = 0; afterTheVote < 100; afterTheVote += vote.isDone() ? 1 : 0) {
+                lines.add("line " + lines.size());
+                publisher.type(lines.getLast() + "\n");
+                Wait.pass(Duration.ofMillis(15));
+            }
+            vote.join();
+            publisher.finish().succeeded();
+        }
+        return lines;
+    }
+
+    private void vote() {
+        newTally("propose level 3" + asMember(0)).succeeded();
+        for (int member = 1; member < recordedExchange.members; member++) {
+            assertThat(local.status(member, false).orElseThrow().counters()).containsEntry("format.level", 2L);
+            newTally("proposal approve 1" + asMember(member)).succeeded();
+        }
+        for (int member = 0; member < recordedExchange.members; member++) {
+            local.await(
+                    member,
+                    "of level 3",
+                    status -> Long.valueOf(3).equals(status.counters().get("format.level")));
+        }
+    }
+
+    private void thereIsNoWayBackButTheNewReleaseReadsItsFolder(List<String> published) throws Exception {
+        ExchangeFolder exchange = local.folder();
+        LocalNode node = local.node(1);
+        node.kill();
+        assertThat(THIS_RELEASE.launch(exchange, 1, 0).awaitExit(Wait.LIMIT)).isPositive();
+        assertThat(node.log()).contains("the data is in format 13", "Nothing was changed.");
+
+        node.start(next.node());
+        local.awaitCurrent(1);
+        String readAll = "subscribe %s --from-beginning --max %d --only-member %s"
+                .formatted(TOPIC, published.size(), node.name());
+        assertThat(newTally(readAll).succeeded().lines()).containsExactlyInAnyOrderElementsOf(published);
+        newTally("verify receipts --roster roster.json").succeeded();
+    }
+
+    private void oldToolsSayThatTheyAreTooOld() {
+        Map<String, String> profile = Map.of("TALLY_PROFILE", "client.profile");
+        TallyProcess.tally(files, profile, "verify receipts --roster roster.json")
+                .finish()
+                .failedSaying("format level 3");
+        TallyProcess.tally(files, profile, "publish " + TOPIC + " --timeout 5")
+                .type("late\n")
+                .finish()
+                .failedSaying("later library");
+    }
+
+    private String asMember(int member) {
+        return " --roster roster.json --authority " + local.folder().authorityFile(member);
+    }
+
+    private TallyProcess.Result newTally(String arguments) {
+        return next.tally(files, arguments).finish();
+    }
+}
