@@ -92,6 +92,9 @@ final class MemoryGroup {
     /** By default a slice stays valid through every recovery, so that only the rule under test can keep it out. */
     int signsForRecovery = LeaderSchedule.MAX_RECOVERY;
 
+    /** As if each view change met a batch under way: no stated height lets a view start, so its leader sends a new view message. */
+    boolean needsNewViews;
+
     private final Random random = new Random(1);
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -410,6 +413,10 @@ final class MemoryGroup {
 
         private final EnvelopeSigner envelopeSigner;
         private long wakeAt = Long.MAX_VALUE;
+        private @Nullable Runnable endOfSync;
+
+        /** Messages to a host that is down are lost, but its own sync ends once it runs again. */
+        private boolean hasMissedEndOfSync;
 
         Host(int member, RecoveredState disk) {
             super(new Seat(roster, 0, member), newInspector(member));
@@ -479,7 +486,12 @@ final class MemoryGroup {
         }
 
         private void takeTurn(Runnable input) {
+            hasMissedEndOfSync |= !isUp && input.equals(endOfSync);
             if (isUp) {
+                if (hasMissedEndOfSync) {
+                    hasMissedEndOfSync = false;
+                    later(0, Objects.requireNonNull(endOfSync));
+                }
                 replica.setTime(now, wallMillis() + clockErrorMillis);
                 input.run();
                 long next = replica.finishTurn();
@@ -506,11 +518,23 @@ final class MemoryGroup {
 
         @Override
         public void flush(Flush flush) {
-            later(syncMicros, () -> {
+            endOfSync = () -> {
                 List<Envelope> envelopes = envelopeSigner.syncAndSign(flush);
-                envelopes.forEach(this::broadcast);
+                envelopes.forEach(envelope -> broadcast(needsNewViews ? withHighLocks(envelope) : envelope));
                 replica.onFlushed(envelopes);
-            });
+            };
+            later(syncMicros, endOfSync);
+        }
+
+        private Envelope withHighLocks(Envelope envelope) {
+            List<Statement> changed = envelope.statements().stream()
+                    .map(statement -> statement instanceof Statement.LockHeight(int partition, long view, long _)
+                            ? new Statement.LockHeight(partition, view, Integer.MAX_VALUE)
+                            : statement)
+                    .toList();
+            return changed.equals(envelope.statements())
+                    ? envelope
+                    : Envelope.sign(roster, 0, member, keys.get(member).signing(), changed);
         }
 
         @Override

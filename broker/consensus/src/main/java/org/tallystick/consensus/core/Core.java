@@ -82,7 +82,7 @@ public final class Core {
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
         prefetch = new Prefetch(partitions, listener);
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification, prefetch);
-        viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
+        viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
         follower = seat.ordersGovernance()
@@ -137,6 +137,8 @@ public final class Core {
                 case Statement.ViewChange change ->
                     partitions.ifHosted(
                             change.partition(), in -> viewChanges.onViewChange(in, change, envelope, index));
+                case Statement.LockHeight lock ->
+                    partitions.ifHosted(lock.partition(), in -> viewChanges.onLockHeight(envelope.signer(), in, lock));
                 case Statement.Progress progress -> {
                     var signed = new Signed<>(progress, envelope.proofOf(i));
                     if (signed.signer() != seat.member()
@@ -344,7 +346,17 @@ public final class Core {
     }
 
     public void repeatViewChange(Partition partition) {
-        viewChanges.announce(partition);
+        viewChanges.repeat(partition);
+    }
+
+    /** For a peer that may have missed the start of the present view. */
+    public void repeatLockHeight(Partition partition) {
+        viewChanges.stateLockHeight(partition);
+    }
+
+    /** True if, as far as this replica can tell, the next view could start without any locks being shown. That costs far less. */
+    public boolean needsNoNewView(Partition partition) {
+        return viewChanges.needsNoNewView(partition);
     }
 
     public void broadcastNewViews() {
@@ -407,6 +419,11 @@ public final class Core {
                 .filter(member -> peers.remembersItsVotes(member) && peers.holdsAllOf(member, partition))
                 .count();
         return peers.isCurrent() && !partition.hasForgotten() && notAhead + 1 >= seat.quorum();
+    }
+
+    /** True if the vote would change nothing, whoever cast it. */
+    public boolean isSettled(Statement.Vote vote) {
+        return ordering.isSettled(vote);
     }
 
     public boolean hasRoomToPropose(long windowBytes) {
