@@ -42,3 +42,21 @@ A changed node's addresses are signed, so that one node keeps a loopback address
 
 The first generator of seeded values tried random arguments for Merkle paths too. Refusals multiplied through nested constructors, and it did not end within 25 s.
 With paths made directly it takes 5 s.
+
+## An upgrade with two builds
+
+`RollingUpgradeTest` takes seven members from this build to a made-up level 3. The second build is this one's sources with eleven edits, which the test compiles in a few seconds.
+A checked-in copy of the changed classes would have drifted in silence, and a flag in the product would have shipped a false level. An edit whose text is gone fails the test, as a planted bug does.
+
+| Format | What level 3 changes | What a real release must switch by |
+|---|---|---|
+| Signed | A batch's chain hash covers a further byte. | The batch's own level |
+| Wire | A peer sends a new frame first. | The connection's level |
+| Disk | A batch's record has a further byte, and the folder's stamp is 13. | The first batch of level 3. `FolderStamp.claim` now raises the stamp at the start, which would leave a member no way back. |
+
+All seven upgrade under the load of old apps, one goes back and forth, and the history checker judges that. A new app then publishes through the vote.
+On 12 idle cores, with nodes that had only the quick compiler, the slowest of 12,871 publishes during the nine restarts took 785 ms. That is one run, and the publishes during the vote were not timed.
+
+The test passed at its first run. Writing it showed two gaps. Nothing told the members whether old apps were still connected, though the vote stops those, so `tally status` now counts them. And the console showed no version.
+
+**What remains.** An old app cannot verify a batch of the new level, so it runs only until the vote. After that its publishes may be logged, and it is told to upgrade. An app that is not connected is not counted.
