@@ -864,8 +864,8 @@ public final class Replica {
         }
 
         @Override
-        public long prefetch(Partition partition) {
-            return timeout.timesOf(partition).prefetch() + requests.prefetch(partition);
+        public long prefetch(Partition partition, int depth) {
+            return requests.prefetch(partition, depth) + (depth == 0 ? timeout.timesOf(partition).prefetch() : 0);
         }
 
         @Override

@@ -46,7 +46,7 @@ import org.tallystick.ledger.wire.Refusal;
  * Hashing, signatures and the disk are left out of the timing. Run it with tools/replica-bench.
  */
 final class ReplicaBenchmark {
-    private static final int TOPICS = 400;
+    private static final int TOPICS = Integer.getInteger("topics", 400);
     private static final int PARTITIONS = 15;
     private static final int PUBLISHERS = 38;
     private static final int STEP_MICROS = 1000;

@@ -6,6 +6,8 @@ import org.tallystick.ledger.proof.QuorumProof;
 
 /** What the core tells the heuristics, at the moment when it happens. A listener may read the core, and may ask for a view. */
 public interface CoreListener {
+    int PREFETCH_DEPTHS = 3;
+
     /** How a replica has come to enter a view. */
     enum Cause {
         QUORUM_ASKED,
@@ -20,8 +22,8 @@ public interface CoreListener {
     /** Batches are certified in this step that this replica saw being proposed, and so has not met in catching up. */
     void onLiveBatches(int leader, List<Batch> batches);
 
-    /** Reads what the listener keeps about a partition that is about to get a certificate: see {@link Prefetch}. The result means nothing. */
-    default long prefetch(Partition partition) {
+    /** Reads what the listener keeps about a partition, as far as it lies so many references away: see {@link Prefetch}. The result means nothing. */
+    default long prefetch(Partition partition, int depth) {
         return 0;
     }
 

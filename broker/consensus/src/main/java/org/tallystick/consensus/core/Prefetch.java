@@ -1,5 +1,8 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.log.SequenceTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Proposal;
@@ -29,59 +32,51 @@ final class Prefetch {
 
     void forPreparing(Proposal proposal) {
         List<Proposal.Entry> entries = proposal.entries();
-        var slices = new Slice[entries.size()];
-        long read = 0;
-        for (int i = 0; i < slices.length; i++) {
-            Batch batch = entries.get(i).batch();
-            read += batch.height() + batch.parentWord(0) + batch.sizeBytes();
-            slices[i] = batch.isCheckpoint() ? null : batch.slice(0);
+        var batches = new Batch[entries.size()];
+        var found = new Partition[entries.size()];
+        int count = 0;
+        for (int i = 0; i < batches.length; i++) {
+            batches[count] = entries.get(i).batch();
+            found[count] = partitions.get(proposal.bundle().partitionAt(i));
+            count += found[count] == null ? 0 : 1;
         }
-        var found = new Partition[slices.length];
-        for (int i = 0; i < found.length; i++) {
-            found[i] = partitions.get(proposal.bundle().partitionAt(i));
-        }
-        sum += read + readRows(found, slices);
-    }
-
-    void forJudging(List<Slice> slices) {
-        var found = new Partition[slices.size()];
-        for (int i = 0; i < found.length; i++) {
-            found[i] = partitions.get(slices.get(i).partition());
-        }
-        sum += readRows(found, slices.toArray(new Slice[0]));
-    }
-
-    private static long readRows(@Nullable Partition[] found, @Nullable Slice[] slices) {
-        long read = 0;
-        var names = new long[found.length];
-        for (int i = 0; i < found.length; i++) {
-            Slice slice = slices[i];
-            if (slice != null) {
-                names[i] = slice.rowKey().name();
-                read += slice.firstSequence() + slice.sizeBytes() + slice.rowHash();
+        int sliceCount = readBatches(batches, count);
+        readChains(found, count);
+        var slices = new Slice[sliceCount];
+        var tables = new SequenceTable[sliceCount];
+        for (int i = 0, next = 0; i < count; i++) {
+            for (int index = 0; index < batches[i].sliceCount(); index++) {
+                tables[next] = found[i].chain.sequences().tableAtTip();
+                slices[next++] = batches[i].slice(index);
             }
         }
-        for (Partition partition : found) {
-            read += partition == null ? 0 : partition.prefetch();
+        readRows(tables, slices, sliceCount);
+        for (int i = 0; i < count; i++) {
+            if (batches[i].isCheckpoint()) {
+                sum += found[i].chain.prefetchForCheckpoint();
+            }
         }
-        for (Partition partition : found) {
-            read += partition == null ? 0 : partition.chain.prefetch();
+    }
+
+    void forJudging(List<Slice> all) {
+        var slices = new Slice[all.size()];
+        var found = new Partition[all.size()];
+        int count = 0;
+        for (int i = 0; i < slices.length; i++) {
+            slices[count] = all.get(i);
+            found[count] = partitions.get(slices[count].partition());
+            count += found[count] == null ? 0 : 1;
         }
-        for (Partition partition : found) {
-            read += partition == null
-                    ? 0
-                    : partition.chain.sequences().tableAtTip().size();
+        readChains(found, count);
+        var tables = new SequenceTable[count];
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            tables[i] = found[i].chain.sequences().tableAtTip();
+            read += slices[i].publisher().rowOwner().hashCode();
         }
-        for (Partition partition : found) {
-            read += partition == null ? 0 : partition.chain.prefetchBacked() + partition.prefetchSlots();
-        }
-        for (int i = 0; i < found.length; i++) {
-            Partition partition = found[i];
-            read += partition == null
-                    ? 0
-                    : partition.chain.sequences().tableAtTip().prefetch(names[i]);
-        }
-        return read;
+        readRows(tables, slices, count);
+        readListeners(found, count);
+        sum += read;
     }
 
     void forVoting(@Nullable Slot[] slots) {
@@ -107,22 +102,71 @@ final class Prefetch {
                 batches[count++] = slot.batch;
             }
         }
+        readBatches(batches, count);
+        readChains(found, count);
         for (int i = 0; i < count; i++) {
-            read += found[i].prefetch() + batches[i].height() + batches[i].parentWord(0) + batches[i].sizeBytes();
+            for (int index = 0; index < batches[i].sliceCount(); index++) {
+                read += batches[i].slice(index).sizeBytes() + batches[i].slice(index).member();
+            }
         }
-        for (int i = 0; i < count; i++) {
-            Slice slice = batches[i].isCheckpoint() ? null : batches[i].slice(0);
-            read += found[i].chain.prefetch() + (slice == null ? 0 : slice.sizeBytes() + slice.member());
-        }
-        for (int i = 0; i < count; i++) {
-            read += found[i].chain.prefetchBacked() + found[i].prefetchSlots();
-        }
-        for (int i = 0; i < count; i++) {
-            read += listener.prefetch(found[i]) + found[i].chain.sequences().firstExpiryMillis();
-        }
-        for (int depth = 0; depth < 3; depth++) {
+        for (int depth = 0; depth < LogSummary.PREFETCH_DEPTHS; depth++) {
             for (int i = 0; i < count; i++) {
                 read += found[i].chain.prefetchSummary(depth);
+            }
+        }
+        readListeners(found, count);
+        sum += read;
+    }
+
+    /** Returns how many slices they have. */
+    private int readBatches(Batch[] batches, int count) {
+        long read = 0;
+        int slices = 0;
+        for (int i = 0; i < count; i++) {
+            read += batches[i].height() + batches[i].parentWord(0) + batches[i].sizeBytes();
+            slices += batches[i].sliceCount();
+        }
+        sum += read;
+        return slices;
+    }
+
+    private void readChains(Partition[] found, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += found[i].prefetch();
+        }
+        for (int i = 0; i < count; i++) {
+            read += found[i].chain.prefetch();
+        }
+        for (int i = 0; i < count; i++) {
+            read += found[i].chain.sequences().firstExpiryMillis()
+                    + found[i].chain.prefetchBacked()
+                    + found[i].prefetchSlots();
+        }
+        sum += read;
+    }
+
+    private void readRows(SequenceTable[] tables, Slice[] slices, int count) {
+        long read = 0;
+        var names = new long[count];
+        for (int i = 0; i < count; i++) {
+            names[i] = slices[i].rowKey().name();
+            read += slices[i].firstSequence() + slices[i].sizeBytes() + slices[i].rowHash() + tables[i].size();
+        }
+        for (int i = 0; i < count; i++) {
+            read += tables[i].rowsHeldFor(RowKey.memberIn(names[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            read += tables[i].prefetch(names[i]);
+        }
+        sum += read;
+    }
+
+    private void readListeners(Partition[] found, int count) {
+        long read = 0;
+        for (int depth = 0; depth < CoreListener.PREFETCH_DEPTHS; depth++) {
+            for (int i = 0; i < count; i++) {
+                read += listener.prefetch(found[i], depth);
             }
         }
         sum += read;

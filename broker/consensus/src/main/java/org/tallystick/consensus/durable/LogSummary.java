@@ -25,6 +25,9 @@ import org.tallystick.ledger.proof.LogStart;
  * the same checkpoint and a leader has no say in what is trimmed. The replica and the store each keep one.
  */
 public final class LogSummary implements Encodable {
+    /** See {@link #prefetch}. */
+    public static final int PREFETCH_DEPTHS = 3;
+
     /** The last checkpoint in each such part of the retention can become the trim point. */
     private static final int MARKS_PER_RETENTION = 32;
 
@@ -131,6 +134,11 @@ public final class LogSummary implements Encodable {
         return trimPoints.partition();
     }
 
+    /** The first offset above the trim point. */
+    public long startOffset() {
+        return trimPoints.startOffset();
+    }
+
     /** The trim point. */
     public Snapshot start() {
         return trimPoints.start();
@@ -203,6 +211,15 @@ public final class LogSummary implements Encodable {
             case 1 -> history.size() + (retained.isEmpty() ? 1 : 0);
             default -> history.prefetch() + retained.prefetch();
         };
+    }
+
+    /** The same, for what a checkpoint needs. */
+    public long prefetchMarks() {
+        long sum = history.prefetch();
+        for (int mark = 0; mark < trimPoints.count(); mark++) {
+            sum += trimPoints.timeMillis(mark) + trimPoints.totalBytes(mark);
+        }
+        return sum;
     }
 
     /** False if adding this batch of records will leave {@link #markDueAtMillis} as it is, under a retention with that interval. */

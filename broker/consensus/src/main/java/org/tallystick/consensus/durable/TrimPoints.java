@@ -17,8 +17,9 @@ final class TrimPoints implements Encodable {
     private static final int MARK_BYTES = LONGEST_STEP_AT + Long.BYTES;
     private static final int SPARE_MARKS = 4;
 
-    // Where two of a snapshot's fields lie in its byte form.
+    // Where some of a snapshot's fields lie in its byte form.
     private static final int HEIGHT_AT = 4;
+    private static final int NEXT_OFFSET_AT = 12;
     private static final int TOTAL_BYTES_AT = 68;
 
     /** The trim point's snapshot, and then each mark's time, snapshot and longest step. */
@@ -45,6 +46,10 @@ final class TrimPoints implements Encodable {
 
     Snapshot start() {
         return Snapshot.read(new ByteReader(bytes, 0, Snapshot.BYTES));
+    }
+
+    long startOffset() {
+        return BigEndian.getLong(bytes, NEXT_OFFSET_AT);
     }
 
     int partition() {

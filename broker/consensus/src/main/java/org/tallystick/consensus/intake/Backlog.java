@@ -33,6 +33,11 @@ public final class Backlog {
         return queues == null ? NONE : queues;
     }
 
+    @Nullable
+    PublisherQueue first() {
+        return queues == null || queues.isEmpty() ? null : queues.firstEntry().getValue();
+    }
+
     /** Puts it at the end of the line, even if it is there already. */
     void add(PublisherId publisher, PublisherQueue queue) {
         if (queues == null) {

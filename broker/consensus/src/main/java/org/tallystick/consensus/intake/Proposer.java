@@ -1,5 +1,6 @@
 package org.tallystick.consensus.intake;
 
+import java.util.Iterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,7 +129,19 @@ public final class Proposer {
         return core.hasRoomToPropose(windowBytes) && !disk.isBehind();
     }
 
+    private void prefetch() {
+        var slices = new ArrayList<Slice>(Math.min(ready.size(), Limits.MAX_BUNDLE_LEAVES));
+        for (Iterator<Partition> next = ready.iterator(); next.hasNext() && slices.size() < Limits.MAX_BUNDLE_LEAVES; ) {
+            PublisherQueue queue = backlogs.of(next.next()).first();
+            if (queue != null) {
+                slices.add(queue.first().content());
+            }
+        }
+        core.prefetchFor(slices);
+    }
+
     private void propose() {
+        prefetch();
         var entries = new ArrayList<Proposal.Entry>();
         var withMore = new ArrayList<Partition>();
 

@@ -426,11 +426,19 @@ public final class Requests {
         partition.markChanged();
     }
 
-    /** Only brings the start of what {@link #onCertified} needs into the processor's cache. The result means nothing. */
-    public long prefetch(Partition partition) {
-        return mayHaveSlices.get(partition.index)
-                ? backlogs.of(partition).queues().size()
-                : 0;
+    /** Only brings the partition's first waiting slice into the processor's cache, one depth after another. The result means nothing. */
+    public long prefetch(Partition partition, int depth) {
+        if (!mayHaveSlices.get(partition.index)) {
+            return 0;
+        }
+        Backlog backlog = backlogs.of(partition);
+        PublisherQueue queue = depth == 0 ? null : backlog.first();
+        if (queue == null) {
+            return backlog.drainedAt;
+        }
+        return depth == 1
+                ? queue.since + queue.first().firstSequence()
+                : queue.first().content().publisher().hashCode();
     }
 
     /**
@@ -644,7 +652,8 @@ public final class Requests {
      */
     public long longestWaitMicros() {
         long longest = 0;
-        for (Partition partition : partitions.all()) {
+        for (int i = mayHaveSlices.nextSetBit(0); i >= 0; i = mayHaveSlices.nextSetBit(i + 1)) {
+            Partition partition = partitions.all().get(i);
             for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
                 if (env.since(queue.since) > longest && isNext(partition, queue.first())) {
                     longest = env.since(queue.since);

@@ -124,6 +124,11 @@ public final class Chain {
         return backed.getFirst().chargedTo() + last.height() + last.hashWord(3);
     }
 
+    /** The same, for what a checkpoint is computed from. */
+    public long prefetchForCheckpoint() {
+        return sequences.tableAtTip().prefetchForRoot() + summary.prefetchMarks();
+    }
+
     /** The same, for what a certificate changes. Call it with each depth in turn. */
     public long prefetchSummary(int depth) {
         return summary.prefetch(depth);
@@ -225,7 +230,7 @@ public final class Chain {
     }
 
     public boolean dropsRecords(Checkpoint checkpoint) {
-        return checkpoint.start().head().nextOffset() > summary.start().head().nextOffset();
+        return checkpoint.start().head().nextOffset() > summary.startOffset();
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.log;
 
+import org.tallystick.ledger.codec.BigEndian;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,6 +40,7 @@ public final class SequenceTable implements Encodable {
     private static final int PLACE_BITS = 24;
 
     private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
+    private static final int CELLS_PER_CACHE_LINE = 8;
     private static final int NEIGHBOURS = 2;
     private static final long[] NO_ROWS = {};
 
@@ -156,6 +158,21 @@ public final class SequenceTable implements Encodable {
                         + cells[at + ID_LOW]
                         + cells[Math.min(last, at + width + 1)]
                         + cells[Math.min(last, at + 2 * width - 2)];
+    }
+
+    /** The same, for the rows that {@link #root} will hash. */
+    public long prefetchForRoot() {
+        long sum = 0;
+        for (long[] cells : byMember) {
+            sum += cells.length;
+        }
+        for (int stale = staleMembers; stale != 0; stale &= stale - 1) {
+            long[] cells = byMember[Integer.numberOfTrailingZeros(stale)];
+            for (int at = 0; at < cells.length; at += CELLS_PER_CACHE_LINE) {
+                sum += cells[at];
+            }
+        }
+        return sum;
     }
 
     /** {@link #NONE} also if another ID has the row that this one shares. */
@@ -357,8 +374,11 @@ public final class SequenceTable implements Encodable {
     private void writeEntries(int member, ByteWriter out) {
         long[] cells = byMember[member];
         for (int at = 0; at < cells.length; at += width) {
-            for (int column = 0; column < FIRST_EXTRA && cells[at + NEXT] != 0; column++) {
-                out.i64(cells[at + column]);
+            if (cells[at + NEXT] != 0) {
+                int from = out.reserve(FIRST_EXTRA * Long.BYTES);
+                for (int column = 0; column < FIRST_EXTRA; column++) {
+                    BigEndian.putLong(out.array(), from + column * Long.BYTES, cells[at + column]);
+                }
             }
         }
     }
