@@ -877,7 +877,8 @@ public final class Replica {
 
         @Override
         public long prefetch(Partition partition, int depth) {
-            return requests.prefetch(partition, depth) + (depth == 0 ? timeout.timesOf(partition).prefetch() : 0);
+            return requests.prefetch(partition, depth)
+                    + (depth == 0 ? timeout.timesOf(partition).prefetch() : 0);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.core;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,8 @@ public final class Partitions {
     /** A quorum of a following group usually has a new topic within three heartbeats. */
     private static final long SPREADING_MICROS = 800_000;
 
+    private static final int LOW_IDS = 1 << 17;
+
     private final Partition.Shared shared;
     private final Seat seat;
     private final Clock clock;
@@ -39,6 +42,9 @@ public final class Partitions {
     private final PublishRights rights;
     /** A group that only follows the governance log has no partition for it, so that no message can make it vote there. */
     private final Int2ObjectHashMap<Partition> byId = new Int2ObjectHashMap<>();
+
+    /** The same for the IDs that are given out until a recovery leaves a gap, in a fifth of the cache. */
+    private @Nullable Partition[] byLowId = {};
 
     private final List<Partition> all = new ArrayList<>();
     private final List<Partition> readOnly = Collections.unmodifiableList(all);
@@ -77,11 +83,11 @@ public final class Partitions {
     }
 
     public @Nullable Partition get(int id) {
-        return byId.get(id);
+        return id >= 0 && id < byLowId.length ? byLowId[id] : byId.get(id);
     }
 
     public void ifHosted(int id, Consumer<Partition> action) {
-        Partition partition = byId.get(id);
+        Partition partition = get(id);
         if (partition != null) {
             action.accept(partition);
         }
@@ -177,6 +183,10 @@ public final class Partitions {
         RecoveredPartition state = Objects.requireNonNullElse(stored.remove(id), blank);
         var partition = new Partition(shared, all.size(), placedAt, catalog, state);
         byId.put(id, partition);
+        if (id < LOW_IDS) {
+            byLowId = id < byLowId.length ? byLowId : Arrays.copyOf(byLowId, Math.min(2 * id + 1, LOW_IDS));
+            byLowId[id] = partition;
+        }
         all.add(partition);
         partition.followRecovery();
         return partition;

@@ -1,12 +1,12 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.consensus.durable.LogSummary;
-import org.tallystick.ledger.log.RowKey;
-import org.tallystick.ledger.log.SequenceTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 
 /**
@@ -69,14 +69,11 @@ final class Prefetch {
         }
         readChains(found, count);
         var tables = new SequenceTable[count];
-        long read = 0;
         for (int i = 0; i < count; i++) {
             tables[i] = found[i].chain.sequences().tableAtTip();
-            read += slices[i].publisher().rowOwner().hashCode();
         }
         readRows(tables, slices, count);
         readListeners(found, count);
-        sum += read;
     }
 
     void forVoting(@Nullable Slot[] slots) {
@@ -106,7 +103,8 @@ final class Prefetch {
         readChains(found, count);
         for (int i = 0; i < count; i++) {
             for (int index = 0; index < batches[i].sliceCount(); index++) {
-                read += batches[i].slice(index).sizeBytes() + batches[i].slice(index).member();
+                read += batches[i].slice(index).sizeBytes()
+                        + batches[i].slice(index).member();
             }
         }
         for (int depth = 0; depth < LogSummary.PREFETCH_DEPTHS; depth++) {

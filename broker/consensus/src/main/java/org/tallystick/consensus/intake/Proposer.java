@@ -1,8 +1,8 @@
 package org.tallystick.consensus.intake;
 
-import java.util.Iterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -26,7 +26,6 @@ import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.rate.TokenBucket;
@@ -120,7 +119,7 @@ public final class Proposer {
 
     private boolean hasRecordsToPropose(Partition partition) {
         return backlogs.of(partition).drainedAt != partition.chain.rewinds()
-                && !backlogs.of(partition).queues().isEmpty()
+                && !backlogs.of(partition).isEmpty()
                 && !core.checkpoints().isResuming(partition)
                 && disk.space().takesSlicesFor(partition.id);
     }
@@ -131,7 +130,8 @@ public final class Proposer {
 
     private void prefetch() {
         var slices = new ArrayList<Slice>(Math.min(ready.size(), Limits.MAX_BUNDLE_LEAVES));
-        for (Iterator<Partition> next = ready.iterator(); next.hasNext() && slices.size() < Limits.MAX_BUNDLE_LEAVES; ) {
+        for (Iterator<Partition> next = ready.iterator();
+                next.hasNext() && slices.size() < Limits.MAX_BUNDLE_LEAVES; ) {
             PublisherQueue queue = backlogs.of(next.next()).first();
             if (queue != null) {
                 slices.add(queue.first().content());
@@ -263,8 +263,8 @@ public final class Proposer {
         long governanceHeight = governanceHeightFor(partition);
         Sequences.Trial trial =
                 sequences.trial(Math.max(env.wallMillis(), partition.chain.tipMillis()), governanceHeight);
-        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
-            SequenceState state = sequences.atTip(queue.first().content().rowKey());
+        for (PublisherQueue queue : backlogs.of(partition)) {
+            SequenceState state = sequences.atTip(queue.rowKey);
             PublisherQueue.Request next;
             while ((next = queue.at(state.nextSequence())) != null && state.isFollowedBy(next.content())) {
                 if (!partitions.rights().allows(partition.restrictedTopic(), next.content(), governanceHeight)
@@ -278,8 +278,7 @@ public final class Proposer {
                         && (bytes > BATCH_BYTES
                                 || chosen.size() == Limits.MAX_BATCH_SLICES
                                 || mustBeApart(chosen.getFirst(), next.submission()))) {
-                    chosen.forEach(served ->
-                            sendToBack(partition, served.slice().publisher().rowOwner()));
+                    chosen.forEach(served -> sendToBack(partition, served.slice()));
                     return chosen;
                 }
                 chosen.add(next.submission());
@@ -298,8 +297,10 @@ public final class Proposer {
         return Enactment.isBarrier(one.slice()) || Enactment.isBarrier(other.slice());
     }
 
-    private void sendToBack(Partition partition, PublisherId publisher) {
+    private void sendToBack(Partition partition, Slice served) {
         Backlog backlog = backlogs.of(partition);
-        backlog.add(publisher, Objects.requireNonNull(backlog.queues().get(publisher)));
+        PublisherQueue queue = Objects.requireNonNull(backlog.queueFor(served));
+        backlog.remove(queue);
+        backlog.add(queue);
     }
 }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 
@@ -65,6 +67,18 @@ final class PublisherQueue {
 
     final Partition partition;
 
+    /** Any of the IDs that share its sequence numbers. */
+    final PublisherId publisher;
+
+    final RowKey rowKey;
+
+    // Its neighbours in its partition's {@link Backlog}.
+    @Nullable
+    PublisherQueue ahead;
+
+    @Nullable
+    PublisherQueue behind;
+
     /** The one with the lowest sequence number. Most queues never have another. */
     private @Nullable Request first;
 
@@ -109,8 +123,14 @@ final class PublisherQueue {
     /** When it last went to a leader, for whatever reason, or else when its turn came. */
     long relayedAt;
 
-    PublisherQueue(Partition partition) {
+    PublisherQueue(Partition partition, Slice like) {
         this.partition = partition;
+        publisher = like.publisher();
+        rowKey = like.rowKey();
+    }
+
+    boolean isFor(Slice slice) {
+        return slice.rowHash() == rowKey.idHigh() && slice.rowKey().equals(rowKey);
     }
 
     Request first() {

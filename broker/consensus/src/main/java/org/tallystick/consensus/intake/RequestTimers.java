@@ -94,7 +94,7 @@ public final class RequestTimers {
         if (times.hasFailedLeaders() && partition.isStarted()) {
             times.forgetFailedLeadersIfDone(requests.findOldestLoggable(partition));
         }
-        boolean hasWork = times.hasBatchesToCome() || !backlog.queues().isEmpty();
+        boolean hasWork = times.hasBatchesToCome() || !backlog.isEmpty();
         watched.set(partition.index, hasWork);
         if (hasWork
                 && ((peers.unfit() >> partition.leader() & 1) != 0
@@ -261,13 +261,10 @@ public final class RequestTimers {
         if (unfinishedSince != Clock.NEVER && isNotOwnDelay(partition, unfinishedSince, period)) {
             waited = Math.max(waited, timeout.waited(partition, unfinishedSince));
         }
-        for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues().values().iterator();
-                queues.hasNext(); ) {
-            PublisherQueue queue = queues.next();
+        for (PublisherQueue queue : backlogs.of(partition)) {
             if (hasWaitedInVain(queue, period) && requests.isHopeless(queue)) {
                 requests.giveUp(queue);
-                queues.remove();
+                backlogs.of(partition).remove(queue);
             } else {
                 waited = Math.max(waited, chase(queue, period));
             }

@@ -158,8 +158,7 @@ public final class Requests {
 
     private void queue(Partition partition, PublisherQueue.Request request, boolean isNext) {
         Slice slice = request.content();
-        PublisherQueue queue =
-                backlogs.of(partition).queues().get(slice.publisher().rowOwner());
+        PublisherQueue queue = backlogs.of(partition).queueFor(slice);
         PublisherQueue.Request rival = queue == null ? null : queue.at(slice.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
@@ -186,8 +185,8 @@ public final class Requests {
         }
         boolean beginsTurn = queue == null || (rival == null && isNext);
         if (queue == null) {
-            queue = new PublisherQueue(partition);
-            backlogs.of(partition).add(slice.publisher().rowOwner(), queue);
+            queue = new PublisherQueue(partition, slice);
+            backlogs.of(partition).add(queue);
             mayHaveSlices.set(partition.index);
         } else if (rival != null) {
             release(rival);
@@ -305,10 +304,7 @@ public final class Requests {
      */
     boolean dropUnsigned(Partition partition, int issuer) {
         boolean hadSlices = false;
-        for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues().values().iterator();
-                queues.hasNext(); ) {
-            PublisherQueue queue = queues.next();
+        for (PublisherQueue queue : backlogs.of(partition)) {
             if (queue.first().issuer() != issuer) {
                 continue;
             }
@@ -321,7 +317,7 @@ public final class Requests {
                 }
             }
             if (queue.isEmpty()) {
-                queues.remove();
+                backlogs.of(partition).remove(queue);
             }
         }
         return hadSlices;
@@ -355,10 +351,7 @@ public final class Requests {
 
     private boolean drop(Partition partition, Predicate<PublisherQueue.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
-        for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues().values().iterator();
-                queues.hasNext(); ) {
-            PublisherQueue queue = queues.next();
+        for (PublisherQueue queue : backlogs.of(partition)) {
             for (PublisherQueue.Request request : queue.all()) {
                 if (isUnwanted.test(request)) {
                     hadAny = true;
@@ -368,7 +361,7 @@ public final class Requests {
                 }
             }
             if (queue.isEmpty()) {
-                queues.remove();
+                backlogs.of(partition).remove(queue);
                 partition.markChanged();
             }
         }
@@ -414,15 +407,15 @@ public final class Requests {
         Backlog backlog = backlogs.of(partition);
         for (int i = 0; i < batches.size(); i++) {
             Batch batch = batches.get(i);
-            for (int index = 0; index < batch.sliceCount() && !backlog.queues().isEmpty(); index++) {
+            for (int index = 0; index < batch.sliceCount() && !backlog.isEmpty(); index++) {
                 Slice slice = batch.slice(index);
-                PublisherQueue queue = backlog.queues().get(slice.publisher().rowOwner());
+                PublisherQueue queue = backlog.queueFor(slice);
                 if (queue != null) {
                     dropPassed(partition, queue, slice);
                 }
             }
         }
-        mayHaveSlices.set(partition.index, !backlog.queues().isEmpty());
+        mayHaveSlices.set(partition.index, !backlog.isEmpty());
         partition.markChanged();
     }
 
@@ -437,8 +430,8 @@ public final class Requests {
             return backlog.drainedAt;
         }
         return depth == 1
-                ? queue.since + queue.first().firstSequence()
-                : queue.first().content().publisher().hashCode();
+                ? queue.since + queue.relayedAt
+                : queue.rowKey.idLow() + queue.first().firstSequence();
     }
 
     /**
@@ -446,9 +439,8 @@ public final class Requests {
      * keep them out for ever by making its followers jump (P6).
      */
     public void reconsider(Partition partition) {
-        for (PublisherQueue queue : List.copyOf(backlogs.of(partition).queues().values())) {
-            PublisherId publisher = queue.first().content().publisher();
-            SequenceState state = partition.chain.sequences().certified(publisher.rowKey());
+        for (PublisherQueue queue : backlogs.of(partition)) {
+            SequenceState state = partition.chain.sequences().certified(queue.rowKey);
             PublisherQueue.Request first = queue.first();
             for (PublisherQueue.Request request : queue.all()) {
                 if (state.hasPassed(request.content())) {
@@ -460,7 +452,7 @@ public final class Requests {
                 }
             }
             if (queue.isEmpty()) {
-                backlogs.of(partition).remove(publisher.rowOwner());
+                backlogs.of(partition).remove(queue);
                 waiting.remove(queue);
                 continue;
             }
@@ -492,7 +484,7 @@ public final class Requests {
             }
         }
         if (queue.isEmpty()) {
-            backlogs.of(partition).remove(logged.publisher().rowOwner());
+            backlogs.of(partition).remove(queue);
         } else if (!isLocal(queue.first())) {
             passOn(queue);
         }
@@ -510,7 +502,7 @@ public final class Requests {
     }
 
     void includeInherited(Partition partition) {
-        backlogs.of(partition).queues().values().forEach(waiting::includeInherited);
+        backlogs.of(partition).forEach(waiting::includeInherited);
     }
 
     /** True if nothing but the leader keeps its first slice out of the log. */
@@ -557,7 +549,7 @@ public final class Requests {
 
     long findOldestLoggable(Partition partition) {
         long oldest = Clock.NEVER;
-        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
+        for (PublisherQueue queue : backlogs.of(partition)) {
             if ((oldest == Clock.NEVER || queue.since < oldest) && isLoggable(queue)) {
                 oldest = queue.since;
             }
@@ -654,7 +646,7 @@ public final class Requests {
         long longest = 0;
         for (int i = mayHaveSlices.nextSetBit(0); i >= 0; i = mayHaveSlices.nextSetBit(i + 1)) {
             Partition partition = partitions.all().get(i);
-            for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
+            for (PublisherQueue queue : backlogs.of(partition)) {
                 if (env.since(queue.since) > longest && isNext(partition, queue.first())) {
                     longest = env.since(queue.since);
                 }
@@ -664,12 +656,12 @@ public final class Requests {
     }
 
     public void onRenewed(Partition partition) {
-        backlogs.of(partition).queues().values().forEach(queue -> waiting.onRenewed(queue, env.now()));
+        backlogs.of(partition).forEach(queue -> waiting.onRenewed(queue, env.now()));
     }
 
     public void onNewLeader(Partition partition) {
         backlogs.of(partition).hasNewLeader = true;
-        backlogs.of(partition).queues().values().forEach(waiting::remove);
+        backlogs.of(partition).forEach(waiting::remove);
         windows.onNewLeader();
     }
 
@@ -680,7 +672,7 @@ public final class Requests {
             return;
         }
         backlog.hasNewLeader = false;
-        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
+        for (PublisherQueue queue : backlogs.of(partition)) {
             queue.shownAt = Clock.NEVER;
             queue.resentAt = Clock.NEVER;
             sendLocal(partition.leader(), queue);

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.log;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -71,6 +72,22 @@ public record RowKey(long name, long signer, long ending, long idHigh, long idLo
     /** {@link Long#MAX_VALUE} for a named ID. */
     public long expiresAtMillis() {
         return isNamed() ? Long.MAX_VALUE : isRenewable() ? idLow : ending;
+    }
+
+    // Written out, because a record's own is slow until the last compiler has reached every caller.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RowKey that
+                && idHigh == that.idHigh
+                && idLow == that.idLow
+                && name == that.name
+                && signer == that.signer
+                && ending == that.ending;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(idHigh ^ idLow);
     }
 
     public static RowKey read(ByteReader in) {
