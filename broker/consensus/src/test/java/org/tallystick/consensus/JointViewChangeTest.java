@@ -189,6 +189,29 @@ class JointViewChangeTest {
         assertThat(sent).anyMatch(NewViews.class::isInstance);
     }
 
+    /** The proposal travels in another lane than the view's start. From their heads, the followers take it for a new batch, and refuse it. */
+    @Test
+    void evenIfTheBaseIsProposedBeforeItIsShown() {
+        group.createPartitions(MEMBERS);
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to == NEXT || !has(message, Phase.PREPARE));
+        group.submit(LEADER, 0, 0, List.of(PARTITION), new byte[1]);
+        group.runFor(20 * MILLISECOND);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        MemoryGroup.Host next = group.hosts.get(NEXT);
+        next.reaches = (_, message) -> sent.add(message) && !(message instanceof NewViews);
+        group.hosts.get(LEADER).isUp = false;
+        group.runUntil(() -> sent.stream().anyMatch(Proposal.class::isInstance));
+        group.runFor(5 * MILLISECOND);
+
+        PeerMessage start =
+                sent.stream().filter(NewViews.class::isInstance).findFirst().orElseThrow();
+        next.reaches = (_, _) -> true;
+        next.peers().forEach(to -> next.deliver(to, start));
+
+        assertThat(group.runUntil(() -> home.height(PARTITION) == 1)).isLessThan(200 * MILLISECOND);
+        assertThat(home.replica.viewOf(PARTITION)).isOne();
+    }
+
     /**
      * The liars state their heights to each new leader alone, and never vote. One honest member's heights reach nobody but that leader,
      * as if it had a lock that the others lack. So only the leader can start from its head (P8).
