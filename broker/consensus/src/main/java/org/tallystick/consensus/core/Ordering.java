@@ -260,7 +260,7 @@ final class Ordering {
             if (slot == null || partition == null) {
                 continue;
             }
-            if (needsVotes(slot) && !slot.isRejected && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
+            if (needsVotes(slot) && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
                 prepare(partition, slot);
             }
             partition.hasStuckSlots |= !slot.isPrepared;
@@ -274,7 +274,8 @@ final class Ordering {
     private void prepare(Partition partition, Slot slot) {
         // The view's inherited batch was judged when it was first prepared. Judging it again could wedge the partition.
         if (!partition.chain.endsIn(slot.leaf.batchHash())) {
-            if (!rules.isNext(partition, slot)) {
+            // One that was refused may yet turn out to be that, since its proposal can overtake the view's start.
+            if (slot.isRejected || !rules.isNext(partition, slot)) {
                 return;
             }
             if (!rules.isValid(partition, slot)) {
