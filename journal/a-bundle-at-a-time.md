@@ -16,11 +16,31 @@ There are 0.9 batches a message, and each had four steps. Every step went throug
 | One journal record for a bundle and phase, and one charge for a bundle and member. | Three records, and two token buckets. |
 | A publisher's queue holds its first slice in a field, and the lists of waiting slices run through the queues. | A tree map, a boxed number and an identity hash. |
 
+`Prefetch` stays, with one plain loop for each reference, and covers every slice of a batch, arriving slices and checkpoints. It changes nothing, so it now lies outside the wall.
+
+## Measurements
+
+`tools/replica-bench` at 50,000 messages a second, in µs of the thread's CPU a message. The builds of a row ran side by side, once, on a machine that was full. Each figure is the mean of the last two windows, and only those in one row compare.
+
+| Change | Before | After |
+|---|---|---|
+| [Flat batches](flat-batches.md), while this code still asked for their headers as objects | 8.6 | 9.9 |
+| On top of that, the table above. Its rows were not measured alone. | 9.9 | 5.4 |
+| Prefetching every slice, waiting slices, and what a checkpoint hashes | 6.2 | 6.0 |
+| A partition's line of publishers runs through its queues, and low partition IDs are found in an array | 6.0 | 5.8 |
+| The last two together, with waves | 4.6 | 4.2 |
+| All of these and waves, against the code before any | 9.6 | 4.2 |
+| The JVM's default limits on inlining, in place of ours. It was not taken up, as the two windows disagreed by as much. | 6.4 | 5.9 |
+
+With all messages in 15 partitions, at 0.1 batches a message, it took 2.3 before waves. **The aim of 3.5 was missed in this benchmark,** whose seven replicas and their hashing share one core's cache.
+Before waves, and out of 6.2: 2.1 went to certifying, 1.5 to preparing, 1.0 to proposing, timers and follow-ups, 0.6 to taking slices in, 0.5 to COMMIT and ATTEST, and the rest to each bundle's votes.
+About a third of it is prefetching, which is the wait for memory. The largest single item is the hash that a batch adds to its partition's history, at 0.25 with its misses.
+
 ## Options that were not built
 
 | Option | Why not |
 |---|---|
-| COMMIT and ATTEST as bit operations on the round, with partitions' locks worked out when they are read | Every transition of a partition would have to withdraw its bits first, and one that forgot would vote in a view that it has left. What it could still gain is the 0.3 µs that both phases now take together, half of which is paid for each bundle. |
+| COMMIT and ATTEST as bit operations on the round, with partitions' locks worked out when they are read | Every transition of a partition would have to withdraw its bits first, and one that forgot would vote in a view that it has left. What it could still gain is part of the 0.5 µs that both phases now take together. |
 | All partitions' hot fields in one array of longs | `Partition` is read in three lines either way. Its transitions are what an auditor reads, and they would become arithmetic. |
 | A least view for each order of leaders, a set of uncertified locks, and a rule to prepare only what extends the last commit | They were meant for a joint view change, whose final design needs none of them. |
 

@@ -23,6 +23,7 @@ import org.tallystick.consensus.core.CoreListener;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.core.PeerStatus;
+import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.core.Vetoes;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Clock;
@@ -63,6 +64,7 @@ import org.tallystick.consensus.intake.Backlog;
 import org.tallystick.consensus.intake.BadSignatures;
 import org.tallystick.consensus.intake.DeferredProposals;
 import org.tallystick.consensus.intake.DiskShares;
+import org.tallystick.consensus.intake.Prefetch;
 import org.tallystick.consensus.intake.Proposer;
 import org.tallystick.consensus.intake.RateQuotas;
 import org.tallystick.consensus.intake.RelaySender;
@@ -96,7 +98,6 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -144,6 +145,7 @@ public final class Replica {
     private final RelaySender relays;
     private final Requests requests;
     private final RequestTimers requestTimers;
+    private final Prefetch prefetch;
     private final Proposer proposer;
     private final DeferredProposals deferred;
     private final BadSignatures badSignatures;
@@ -242,7 +244,9 @@ public final class Replica {
                 checkpointSchedule,
                 requests,
                 pacemaker);
-        proposer = new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, waves, lanes);
+        prefetch = new Prefetch(partitions, requests, timeout);
+        proposer = new Proposer(
+                env, core, backlogs, requests, prefetch, checkpointSchedule, pacemaker, disk, waves, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
@@ -299,7 +303,7 @@ public final class Replica {
     private void takeSubmissions() {
         boolean isJustBack =
                 governanceFetcher != null && governanceFetcher.parentCheck().isJustBack();
-        prefetchFor(submissions);
+        prefetch.forAdding(submissions);
         for (AuthenticSlice slice : submissions) {
             if (peers.standing() == Standing.CURRENT && !isJustBack) {
                 requests.add(slice, env.self());
@@ -308,14 +312,6 @@ public final class Replica {
             }
         }
         submissions.clear();
-    }
-
-    private void prefetchFor(List<AuthenticSlice> slices) {
-        if (slices.size() > 1) {
-            var contents = new ArrayList<Slice>(slices.size());
-            slices.forEach(slice -> contents.add(slice.submission().slice()));
-            core.prefetchFor(contents);
-        }
     }
 
     /** Messages about a partition that is not known here are dropped. Their senders repeat what matters. */
@@ -332,7 +328,7 @@ public final class Replica {
         badSignatures.raise(inspected);
         switch (inspected.message()) {
             case Relay relay -> {
-                prefetchFor(inspected.slices());
+                prefetch.forAdding(inspected.slices());
                 inspected.slices().forEach(slice -> requests.add(slice, sender));
                 if (!relay.isLate()) {
                     Consumer<Partition> onRelayed = pacemaker::onRelayed;
@@ -890,9 +886,18 @@ public final class Replica {
         }
 
         @Override
-        public long prefetch(Partition partition, int depth) {
-            return requests.prefetch(partition, depth)
-                    + (depth == 0 ? timeout.timesOf(partition).prefetch() : 0);
+        public void beforePreparing(Proposal proposal) {
+            prefetch.forPreparing(proposal);
+        }
+
+        @Override
+        public void beforeVoting(@Nullable Slot[] slots) {
+            prefetch.forVoting(slots);
+        }
+
+        @Override
+        public void beforeCertifying(@Nullable Slot[] slots) {
+            prefetch.forCertifying(slots);
         }
 
         @Override

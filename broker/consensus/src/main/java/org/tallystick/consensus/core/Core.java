@@ -23,7 +23,6 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Roster;
@@ -45,7 +44,6 @@ public final class Core {
     private final Checkpoints checkpoints;
     private final Certification certification;
     private final Rounds rounds;
-    private final Prefetch prefetch;
     private final Ordering ordering;
     private final ViewChanges viewChanges;
     private final Amnesia amnesia;
@@ -80,8 +78,7 @@ public final class Core {
         certification = new Certification(partitions, epochs, shared, effects);
         rounds = new Rounds(seat.size());
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
-        prefetch = new Prefetch(partitions, listener);
-        ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification, prefetch);
+        ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
         viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
@@ -286,11 +283,6 @@ public final class Core {
 
     public boolean hasUntimedRounds() {
         return rounds.hasUntimed();
-    }
-
-    /** Only brings what it takes to judge these slices into the processor's cache. */
-    public void prefetchFor(List<Slice> slices) {
-        prefetch.forJudging(slices);
     }
 
     /** Shows the open slots of each peer's round that arrived by this time, once. */

@@ -1,13 +1,13 @@
 package org.tallystick.consensus.core;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.QuorumProof;
 
 /** What the core tells the heuristics, at the moment when it happens. A listener may read the core, and may ask for a view. */
 public interface CoreListener {
-    int PREFETCH_DEPTHS = 3;
-
     /** How a replica has come to enter a view. */
     enum Cause {
         QUORUM_ASKED,
@@ -22,10 +22,13 @@ public interface CoreListener {
     /** Batches are certified in this step that this replica saw being proposed, and so has not met in catching up. */
     void onLiveBatches(int leader, List<Batch> batches);
 
-    /** Reads what the listener keeps about a partition, as far as it lies so many references away: see {@link Prefetch}. The result means nothing. */
-    default long prefetch(Partition partition, int depth) {
-        return 0;
-    }
+    // These come before a round's steps, so that the listener can bring what they need into the processor's cache.
+
+    default void beforePreparing(Proposal proposal) {}
+
+    default void beforeVoting(@Nullable Slot[] slots) {}
+
+    default void beforeCertifying(@Nullable Slot[] slots) {}
 
     /** The partition has jumped to a trim point. */
     void onSkipped(Partition partition);

@@ -30,7 +30,6 @@ final class Ordering {
     private final BatchRules rules;
     private final Vetoes vetoes;
     private final Certification certification;
-    private final Prefetch prefetch;
     private final int quorum;
     private final int oneHonest;
 
@@ -42,8 +41,7 @@ final class Ordering {
             Rounds rounds,
             BatchRules rules,
             Vetoes vetoes,
-            Certification certification,
-            Prefetch prefetch) {
+            Certification certification) {
         this.shared = shared;
         this.clock = clock;
         this.effects = effects;
@@ -52,7 +50,6 @@ final class Ordering {
         this.rules = rules;
         this.vetoes = vetoes;
         this.certification = certification;
-        this.prefetch = prefetch;
         this.oneHonest = shared.seat().maxFaulty() + 1;
         this.quorum = shared.seat().quorum();
     }
@@ -101,7 +98,7 @@ final class Ordering {
         if (rounds.get(proposal.bundle().id()) != null) {
             return;
         }
-        prefetch.forPreparing(proposal);
+        shared.listener().beforePreparing(proposal);
         var round = new Round(shared.seat(), clock, proposer, proposal, admitted, partitions);
         rounds.open(round);
         round.forEachOpenSlot(this::place);
@@ -218,16 +215,16 @@ final class Ordering {
             prepareEach(slots);
         }
         if (round.lacksOwnVote(Phase.COMMIT) && round.voteCount(Phase.PREPARE).mayHave(quorum)) {
-            prefetch.forVoting(slots);
+            shared.listener().beforeVoting(slots);
             commitEach(slots, proofs);
         }
         if (round.lacksOwnVote(Phase.ATTEST)
                 && (round.voteCount(Phase.COMMIT).mayHave(quorum) || attests.mayHave(oneHonest))) {
-            prefetch.forVoting(slots);
+            shared.listener().beforeVoting(slots);
             attestEach(slots);
         }
         if (attests.mayHave(quorum)) {
-            prefetch.forCertifying(slots);
+            shared.listener().beforeCertifying(slots);
             certifyEach(round, slots, proofs);
         }
         proofs.journal(shared.groupCommit());

@@ -833,12 +833,12 @@ public final class Partition {
         }
     }
 
-    /** See {@link Prefetch}. */
-    long prefetch() {
+    /** This and the next only bring memory into the processor's cache. The results mean nothing. */
+    public long prefetch() {
         return id + lockHeight + committedHeight + (isChanged ? 1 : 0) + (slots == null ? 1 : 0);
     }
 
-    long prefetchSlots() {
+    public long prefetchSlots() {
         return slots == null ? 0 : slots.getLast().leaf.height();
     }
 

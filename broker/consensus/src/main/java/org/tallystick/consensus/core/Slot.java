@@ -22,7 +22,7 @@ public final class Slot {
     final Round round;
     final int index;
     public final Leaf leaf;
-    final Batch batch;
+    public final Batch batch;
     /** True if its slices are known to come from their publishers. This has nothing to do with admission control. */
     final boolean isAdmitted;
     /** True if a tag may have stood in for a signature. It is not found out for a topic that is known to allow that. */
@@ -61,6 +61,10 @@ public final class Slot {
     public boolean needsCloseClocks() {
         Checkpoint checkpoint = batch.checkpoint();
         return checkpoint != null && checkpoint.retention().clockSlackMillis() < Retention.MAX_CLOCK_SLACK_MILLIS;
+    }
+
+    public @Nullable Partition partition() {
+        return partition;
     }
 
     public int proposer() {

@@ -44,6 +44,7 @@ public final class Proposer {
     private final Partitions partitions;
     private final PerPartition<Backlog> backlogs;
     private final Requests requests;
+    private final Prefetch prefetch;
     private final CheckpointSchedule checkpointSchedule;
     private final Pacemaker pacemaker;
     private final DiskState disk;
@@ -64,6 +65,7 @@ public final class Proposer {
             Core core,
             PerPartition<Backlog> backlogs,
             Requests requests,
+            Prefetch prefetch,
             CheckpointSchedule checkpointSchedule,
             Pacemaker pacemaker,
             DiskState disk,
@@ -75,6 +77,7 @@ public final class Proposer {
         this.partitions = core.partitions();
         this.backlogs = backlogs;
         this.requests = requests;
+        this.prefetch = prefetch;
         this.checkpointSchedule = checkpointSchedule;
         this.pacemaker = pacemaker;
         this.disk = disk;
@@ -164,7 +167,7 @@ public final class Proposer {
         return core.hasRoomToPropose(windowBytes) && !disk.isBehind();
     }
 
-    private void prefetch() {
+    private void prefetchReady() {
         var slices = new ArrayList<Slice>(Math.min(ready.size(), Limits.MAX_BUNDLE_LEAVES));
         for (Iterator<Partition> next = ready.iterator();
                 next.hasNext() && slices.size() < Limits.MAX_BUNDLE_LEAVES; ) {
@@ -173,11 +176,11 @@ public final class Proposer {
                 slices.add(queue.first().content());
             }
         }
-        core.prefetchFor(slices);
+        prefetch.forJudging(slices);
     }
 
     private void propose() {
-        prefetch();
+        prefetchReady();
         var entries = new ArrayList<Proposal.Entry>();
         var withMore = new ArrayList<Partition>();
         hasOverflowed = false;

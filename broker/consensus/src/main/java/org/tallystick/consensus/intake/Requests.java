@@ -30,6 +30,9 @@ import org.tallystick.ledger.wire.Refusal;
 
 /** Keeps publishers' slices from their arrival until their certificate, and gets them to the leader. */
 public final class Requests {
+    /** See {@link #prefetch}. */
+    static final int PREFETCH_DEPTHS = 3;
+
     private static final long MAX_EARLY_BYTES_PER_PEER = 8L * Limits.MIB;
 
     private final Environment env;
@@ -420,7 +423,7 @@ public final class Requests {
     }
 
     /** Only brings the partition's first waiting slice into the processor's cache, one depth after another. The result means nothing. */
-    public long prefetch(Partition partition, int depth) {
+    long prefetch(Partition partition, int depth) {
         if (!mayHaveSlices.get(partition.index)) {
             return 0;
         }

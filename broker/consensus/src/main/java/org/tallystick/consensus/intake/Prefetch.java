@@ -1,8 +1,14 @@
-package org.tallystick.consensus.core;
+package org.tallystick.consensus.intake;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.RowKey;
@@ -17,20 +23,22 @@ import org.tallystick.ledger.log.Slice;
  * the processor overlaps those misses, which is called group prefetching. Each loop goes one reference further than the one
  * before, and should have few branches that depend on what it loads. See journal/a-bundle-at-a-time.md.
  */
-final class Prefetch {
+public final class Prefetch {
     private final Partitions partitions;
-    private final CoreListener listener;
+    private final Requests requests;
+    private final LeaderTimeout timeout;
 
     /** Keeps the compiler from leaving the reads out. */
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
-    Prefetch(Partitions partitions, CoreListener listener) {
+    public Prefetch(Partitions partitions, Requests requests, LeaderTimeout timeout) {
         this.partitions = partitions;
-        this.listener = listener;
+        this.requests = requests;
+        this.timeout = timeout;
     }
 
-    void forPreparing(Proposal proposal) {
+    public void forPreparing(Proposal proposal) {
         List<Proposal.Entry> entries = proposal.entries();
         var batches = new Batch[entries.size()];
         var found = new Partition[entries.size()];
@@ -58,6 +66,14 @@ final class Prefetch {
         }
     }
 
+    public void forAdding(List<AuthenticSlice> slices) {
+        if (slices.size() > 1) {
+            var contents = new ArrayList<Slice>(slices.size());
+            slices.forEach(slice -> contents.add(slice.submission().slice()));
+            forJudging(contents);
+        }
+    }
+
     void forJudging(List<Slice> all) {
         var slices = new Slice[all.size()];
         var found = new Partition[all.size()];
@@ -73,29 +89,32 @@ final class Prefetch {
             tables[i] = found[i].chain.sequences().tableAtTip();
         }
         readRows(tables, slices, count);
-        readListeners(found, count);
+        readWork(found, count);
     }
 
-    void forVoting(@Nullable Slot[] slots) {
+    public void forVoting(@Nullable Slot[] slots) {
         long read = 0;
         for (Slot slot : slots) {
-            read += slot == null || slot.partition == null ? 0 : slot.partition.prefetch() + slot.leaf.height();
+            Partition partition = slot == null ? null : slot.partition();
+            read += partition == null ? 0 : partition.prefetch();
         }
         for (Slot slot : slots) {
-            read += slot == null || slot.partition == null ? 0 : slot.partition.certifiedHeight();
+            Partition partition = slot == null ? null : slot.partition();
+            read += slot == null || partition == null ? 0 : partition.certifiedHeight() + slot.leaf.height();
         }
         sum += read;
     }
 
-    void forCertifying(@Nullable Slot[] slots) {
+    public void forCertifying(@Nullable Slot[] slots) {
         long read = 0;
         var found = new Partition[slots.length];
         var batches = new Batch[slots.length];
         int count = 0;
         for (Slot slot : slots) {
-            if (slot != null && slot.partition != null) {
+            Partition partition = slot == null ? null : slot.partition();
+            if (slot != null && partition != null) {
                 read += slot.leaf.batchHash().d();
-                found[count] = slot.partition;
+                found[count] = partition;
                 batches[count++] = slot.batch;
             }
         }
@@ -112,7 +131,7 @@ final class Prefetch {
                 read += found[i].chain.prefetchSummary(depth);
             }
         }
-        readListeners(found, count);
+        readWork(found, count);
         sum += read;
     }
 
@@ -160,11 +179,14 @@ final class Prefetch {
         sum += read;
     }
 
-    private void readListeners(Partition[] found, int count) {
+    private void readWork(Partition[] found, int count) {
         long read = 0;
-        for (int depth = 0; depth < CoreListener.PREFETCH_DEPTHS; depth++) {
+        for (int i = 0; i < count; i++) {
+            read += timeout.timesOf(found[i]).prefetch();
+        }
+        for (int depth = 0; depth < Requests.PREFETCH_DEPTHS; depth++) {
             for (int i = 0; i < count; i++) {
-                read += listener.prefetch(found[i], depth);
+                read += requests.prefetch(found[i], depth);
             }
         }
         sum += read;
