@@ -30,7 +30,6 @@ final class Ordering {
     private final BatchRules rules;
     private final Vetoes vetoes;
     private final Certification certification;
-    private final Prefetch prefetch;
     private final int quorum;
     private final int oneHonest;
 
@@ -42,8 +41,7 @@ final class Ordering {
             Rounds rounds,
             BatchRules rules,
             Vetoes vetoes,
-            Certification certification,
-            Prefetch prefetch) {
+            Certification certification) {
         this.shared = shared;
         this.clock = clock;
         this.effects = effects;
@@ -52,7 +50,6 @@ final class Ordering {
         this.rules = rules;
         this.vetoes = vetoes;
         this.certification = certification;
-        this.prefetch = prefetch;
         this.oneHonest = shared.seat().maxFaulty() + 1;
         this.quorum = shared.seat().quorum();
     }
@@ -101,7 +98,7 @@ final class Ordering {
         if (rounds.get(proposal.bundle().id()) != null) {
             return;
         }
-        prefetch.forPreparing(proposal);
+        shared.listener().beforePreparing(proposal);
         var round = new Round(shared.seat(), clock, proposer, proposal, admitted, partitions);
         rounds.open(round);
         round.forEachOpenSlot(this::place);
@@ -218,16 +215,16 @@ final class Ordering {
             prepareEach(slots);
         }
         if (round.lacksOwnVote(Phase.COMMIT) && round.voteCount(Phase.PREPARE).mayHave(quorum)) {
-            prefetch.forVoting(slots);
+            shared.listener().beforeVoting(slots);
             commitEach(slots, proofs);
         }
         if (round.lacksOwnVote(Phase.ATTEST)
                 && (round.voteCount(Phase.COMMIT).mayHave(quorum) || attests.mayHave(oneHonest))) {
-            prefetch.forVoting(slots);
+            shared.listener().beforeVoting(slots);
             attestEach(slots);
         }
         if (attests.mayHave(quorum)) {
-            prefetch.forCertifying(slots);
+            shared.listener().beforeCertifying(slots);
             certifyEach(round, slots, proofs);
         }
         proofs.journal(shared.groupCommit());
@@ -260,7 +257,7 @@ final class Ordering {
             if (slot == null || partition == null) {
                 continue;
             }
-            if (needsVotes(slot) && !slot.isRejected && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
+            if (needsVotes(slot) && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
                 prepare(partition, slot);
             }
             partition.hasStuckSlots |= !slot.isPrepared;
@@ -274,7 +271,8 @@ final class Ordering {
     private void prepare(Partition partition, Slot slot) {
         // The view's inherited batch was judged when it was first prepared. Judging it again could wedge the partition.
         if (!partition.chain.endsIn(slot.leaf.batchHash())) {
-            if (!rules.isNext(partition, slot)) {
+            // One that was refused may yet turn out to be that, since its proposal can overtake the view's start.
+            if (slot.isRejected || !rules.isNext(partition, slot)) {
                 return;
             }
             if (!rules.isValid(partition, slot)) {
