@@ -1,6 +1,8 @@
 package org.tallystick.consensus.core;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.QuorumProof;
 
@@ -20,10 +22,13 @@ public interface CoreListener {
     /** Batches are certified in this step that this replica saw being proposed, and so has not met in catching up. */
     void onLiveBatches(int leader, List<Batch> batches);
 
-    /** Reads what the listener keeps about a partition that is about to get a certificate: see {@link Prefetch}. The result means nothing. */
-    default long prefetch(Partition partition) {
-        return 0;
-    }
+    // These come before a round's steps, so that the listener can bring what they need into the processor's cache.
+
+    default void beforePreparing(Proposal proposal) {}
+
+    default void beforeVoting(@Nullable Slot[] slots) {}
+
+    default void beforeCertifying(@Nullable Slot[] slots) {}
 
     /** The partition has jumped to a trim point. */
     void onSkipped(Partition partition);
