@@ -19,6 +19,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [waves](waves.md) | Proposing in waves, and votes on the replica's thread, were built and lost. Checkpoints that go together are not yet timed. | Holds |
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Replaced by [the-joint-view-change](the-joint-view-change.md) |
 | [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Holds |
+| [a-warm-failover](a-warm-failover.md) | A node renews the views of some new partitions once, so that its first failover runs compiled. | Holds |
 | [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
 | [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Holds |
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Holds |

@@ -20,3 +20,7 @@ A pause of 150 ms used to cost a leader nothing, and now costs it its partitions
 | Now | 315 | 390 | 346 | 189 |
 
 That run had a false alarm while the nodes were cold, and another in a collector's pause. So the 80 ms now also grow to the expected delay, which rises when f + 1 nodes are short of CPU.
+
+**Clients are told sooner.** A client pings its member before it leaves, so the notice goes out 40 ms before the member is missed. Half of the publishers had moved after 236 ms before that, and after 178 to 196 ms in three runs since.
+
+**What is left.** The collector's pauses on those crowded cores reached 130 to 220 ms, and the detector cannot tell one from a freeze. One later run had such a false alarm, which cost 460 ms.

@@ -54,7 +54,9 @@ final class BeatDetector {
             peer.gaps.add(Math.min(overdueMicros(peer, quorumHeardAt), Timings.MAX_DISTANCE_MICROS));
         }
         // Where more than f peers have lately paused, or are short of CPU or disk, no other leader would do better.
-        long usualMicros = Math.max(2 * usual.ofMoreThanF(peer -> peer.gaps.micros()), usual.expectedMicros());
+        // A gap is last seen half a tick before its end, on average.
+        long gapMicros = usual.ofMoreThanF(peer -> peer.gaps.micros()) + Timings.TICK_MICROS / 2;
+        long usualMicros = Math.max(2 * gapMicros, usual.expectedMicros());
         long allowedMicros = Math.max(Timings.MISSED_MICROS, usualMicros);
         long before = doubted;
         missed = 0;
