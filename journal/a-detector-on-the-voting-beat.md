@@ -24,3 +24,5 @@ That run had a false alarm while the nodes were cold, and another in a collector
 **Clients are told sooner.** A client pings its member before it leaves, so the notice goes out 40 ms before the member is missed. Half of the publishers had moved after 236 ms before that, and after 178 to 196 ms in three runs since.
 
 **What is left.** The collector's pauses on those crowded cores reached 130 to 220 ms, and the detector cannot tell one from a freeze. One later run had such a false alarm, which cost 460 ms.
+
+**A mistake.** Gaps that were still open counted at first. Two frozen members were then the two longest, and the third was any one member's last freeze. So in three runs a second fault was noticed after 180 ms. Only gaps that have ended count now.

@@ -43,6 +43,9 @@ class JointViewChangeTest {
     void twoFrozenLeadersLoseThousandsOfPartitionsAtOnceAndNoLockIsShown() {
         group.createPartitions(6_000);
         trade(SECOND);
+        // One member's earlier pause does not make pauses usual.
+        group.hosts.get(WITNESS).holdsBackUntil = group.now + 500 * MILLISECOND;
+        trade(SECOND);
         group.hosts.forEach(host -> host.sends = sent::add);
 
         group.hosts.get(LEADER).isUp = false;

@@ -51,7 +51,10 @@ final class BeatDetector {
     void update(long elapsedMicros, long quorumHeardAt) {
         for (Peer peer : usual.others()) {
             peer.gaps.age(elapsedMicros);
-            peer.gaps.add(Math.min(overdueMicros(peer, quorumHeardAt), Timings.MAX_DISTANCE_MICROS));
+            long overdueMicros = overdueMicros(peer, quorumHeardAt);
+            // Only a gap that has ended counts, or two frozen members would lend any third one's last pause their weight.
+            peer.gaps.add(overdueMicros < peer.overdueMicros ? Math.min(peer.overdueMicros, Timings.MAX_DISTANCE_MICROS) : 0);
+            peer.overdueMicros = overdueMicros;
         }
         // Where more than f peers have lately paused, or are short of CPU or disk, no other leader would do better.
         // A gap is last seen half a tick before its end, on average.
@@ -62,9 +65,8 @@ final class BeatDetector {
         missed = 0;
         doubted = 0;
         for (Peer peer : usual.others()) {
-            long overdueMicros = overdueMicros(peer, quorumHeardAt);
-            missed |= overdueMicros > allowedMicros ? 1L << peer.member : 0;
-            doubted |= overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
+            missed |= peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
+            doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
         }
         // A client pings its member before it leaves, so it is told sooner.
         if (doubted != before) {

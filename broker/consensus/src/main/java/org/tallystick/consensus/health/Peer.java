@@ -39,7 +39,8 @@ public final class Peer {
     /** When this node sent the first envelope since then, or MAX_VALUE. */
     long owesSince = Long.MAX_VALUE;
 
-    /** For how long it has lately been silent beyond what it owed. */
+    // For how long it is silent beyond what it owes, and has lately been.
+    long overdueMicros;
     final RecentPeak gaps = new RecentPeak(Timings.PERIOD_HALF_LIFE_MICROS);
 
     /** What was sent to it before then may have been lost. */
