@@ -41,9 +41,6 @@ final class BackgroundWork {
     /** Expired files are kept for reuse if the next archive pass is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
-    /** A restart takes about half a second for so many. */
-    static final int MAX_REPLAYED_SLICES = 400_000;
-
     private static final int JOURNAL_PER_COST = 20;
     private static final int THRIFTY_SECONDS = 10;
 
@@ -64,10 +61,10 @@ final class BackgroundWork {
     private final BackgroundTask archiving;
     private final List<BackgroundTask> helpers;
     private final BackgroundTask reclaiming;
+    private final ReplayLimit replayLimit;
     private final AtomicLong journalBytes;
     private final AtomicLong journalBytesAtLastCall;
 
-    private volatile long headStartSlices;
     private volatile boolean hasRoom = true;
     private volatile boolean isStopped;
 
@@ -86,13 +83,13 @@ final class BackgroundWork {
         spareFiles = outcome.spares();
         // Each member starts at a different fraction of an archive pass. Their journals grow in step, so they
         // would otherwise all archive at once, and no quorum could go round the slow one.
-        headStartSlices = (long) MAX_REPLAYED_SLICES * seat.member() / seat.size();
+        replayLimit = new ReplayLimit((double) seat.member() / seat.size());
         long headStartBytes = (long) options.archivePassBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
         journalBytesAtLastCall = new AtomicLong(journalBytes.get());
         lastArchivePass = () -> outcome.memory().lastArchivePass(outcome.archive(), outcome.stateFiles());
         BackgroundTask.Work archivePass = () -> {
-            headStartSlices = 0;
+            replayLimit.onPassBegun();
             outcome.memory().archivePass(outcome.archive(), outcome.stateFiles());
         };
         applying = new BackgroundTask("applying", storeState::applyQueued, journalBytes::get, executor, writeFailure);
@@ -117,6 +114,7 @@ final class BackgroundWork {
 
     void onTime(long millis, boolean isRoomLeft) {
         hasRoom = isRoomLeft;
+        replayLimit.onTime(millis);
         long bytes = journalBytes.get();
         long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, millis);
         boolean isPassNear = perSecond >= options.archivePassBytes() / SPARES_WAIT_SECONDS;
@@ -134,7 +132,7 @@ final class BackgroundWork {
         boolean isTight = archive.isDiskTight();
         long dueBytes = isTight && hasRoom ? thriftyDueBytes() : options.archivePassBytes();
         archiving.scheduleIfBehindBy(dueBytes);
-        if (storeState.unsavedSlices() + headStartSlices >= MAX_REPLAYED_SLICES) {
+        if (replayLimit.isReachedBy(storeState.unsavedSlices())) {
             archiving.schedule();
         }
         boolean isUrgent = unsavedShare() >= HURRY_FROM;

@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -17,21 +19,27 @@ class BackgroundWorkTest {
     private final TestStore testStore = new TestStore(1);
     private final BatchSource batchSource = new BatchSource();
 
-    @Test
-    void manyTinySlicesBringAnArchivePassAboutLongBeforeTheirBytesWould() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"0, 110", "1000, 43"})
+    void manyTinySlicesBringAnArchivePassAboutLongBeforeTheirBytesWould(int millisApart, int appendsUntilThen)
+            throws IOException {
         var tiny = new TestStore(1);
         tiny.options = StoreOptions.DEFAULT;
         var source = new BatchSource();
         Batch batch = source.batch(1, Collections.nCopies(4000, 1), new byte[0]);
         Store store = tiny.run(List.of(source.certified(List.of(batch))));
 
-        for (int slices = 4000; slices < BackgroundWork.MAX_REPLAYED_SLICES; slices += 4000) {
+        int appends = 1;
+        for (; tiny.files("state-").isEmpty(); appends++) {
             store.appendAndSync(List.of(new JournalRecord.Held(batch)));
+            var _ = store.diskSpace(millisApart);
             tiny.runBackground();
         }
 
+        // The second of four members has its first pass after 437,500 slices, or after 168,750 once 12.5 s have gone
+        // by.
+        assertThat(appends).isEqualTo(appendsUntilThen);
         assertThat(tiny.bytesIn("journal-")).isLessThan(StoreOptions.DEFAULT.archivePassBytes() / 4);
-        assertThat(tiny.files("state-")).hasSize(1);
     }
 
     @Test
