@@ -88,8 +88,9 @@ final class SampleRecords {
 
     static Slice slice(int partition, int publisher, SequenceState from, List<byte[]> values, Random random) {
         var records = Records.of(values);
-        Signature issuerSignature =
-                publisher < 0 ? new Signature(bytes(Signature.BYTES, new Random(publisher))) : ISSUER_SIGNATURE;
+        Signature issuerSignature = publisher < 0
+                ? new Signature(bytes(Signature.BYTES, new Random(publisher * 0x9e3779b97f4a7c15L)))
+                : ISSUER_SIGNATURE;
         var header = new SliceHeader(
                 publisher(publisher), partition, from.session(), from.nextSequence(), records.count(), records.root());
         return new Slice(

@@ -19,6 +19,8 @@ record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) imple
     /** A file is dying in the last of so many parts of its retention. */
     private static final int DYING_PARTS = 4;
 
+    private static final long AGEING_MILLIS = 4 * 60_000;
+
     static FileLifetime of(long newestMillis, Retention retention) {
         long end = Math.min(newestMillis, Retention.UNLIMITED) + retention.millis();
         long margin =
@@ -26,9 +28,13 @@ record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) imple
         return new FileLifetime(end - retention.millis() / DYING_PARTS, end, end + margin);
     }
 
-    /** Its blocks are being trimmed one after another, so the last few are not worth moving. */
+    /**
+     * Its blocks are being trimmed one after another, so the last few are not worth moving. Records age only as checkpoints witness
+     * it, which keeps them up to a quarter longer under a brief retention, and a little over a 32nd under a long one.
+     */
     boolean isExpiringAt(long millis) {
-        return endMillis <= millis && millis < goneMillis;
+        long quarterMillis = endMillis - dyingFromMillis;
+        return endMillis <= millis && millis < goneMillis + Math.min(quarterMillis, quarterMillis / 8 + AGEING_MILLIS);
     }
 
     /** A file that is still needed after it should have gone has had a retention lengthened, or a wrong date, and may stay for ever. */

@@ -50,6 +50,7 @@ final class SpaceReclaimer {
     private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToSort = ArchiveIndex.FileKey.FIRST;
     private long changesAtLastRun = -1;
+    private long millisAtLastRun;
     private boolean hadRoomAtLastRun = true;
     private long timesShortOfRoom;
     private boolean isTrimming;
@@ -89,7 +90,8 @@ final class SpaceReclaimer {
             return;
         }
         // On a node that falls idle the store's clock stops, so waiting for a file to expire must not last for ever.
-        isTrimming = changes != changesAtLastRun;
+        isTrimming = changes != changesAtLastRun || trimmed.newestMillis() != millisAtLastRun;
+        millisAtLastRun = trimmed.newestMillis();
         changesAtLastRun = changes;
         hasPutOff &= !roving.equals(ArchiveIndex.FileKey.FIRST);
         // Two sweeps: one over the files that expire first, and one that moves round all the rest, because a limit by

@@ -121,6 +121,16 @@ public final class AppNumbers {
         return found;
     }
 
+    /** Only brings what {@link #find(Slice)} needs into the processor's cache. The result means nothing. */
+    int prefetch(int credentialHashCode) {
+        Numbered guess = recent[credentialHashCode & (recent.length - 1)];
+        return guess == null
+                ? 0
+                : guess.credential[0]
+                        + guess.credential[guess.credential.length / 2]
+                        + guess.credential[guess.credential.length - 1];
+    }
+
     Numbered named(long number) {
         MalformedException.require(number >= 0 && number < count, "no app has that number");
         return byNumber[(int) number];

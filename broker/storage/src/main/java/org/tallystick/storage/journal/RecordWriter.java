@@ -11,6 +11,7 @@ import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.BundleId;
 import org.tallystick.ledger.proof.Leaf;
@@ -46,6 +47,10 @@ public final class RecordWriter {
 
     /** The position in the journal of the first byte of the buffer that is being written to. */
     private long origin;
+
+    /** Keeps the compiler from leaving the reads out. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
 
     public RecordWriter(AppNumbers apps) {
         this.apps = apps;
@@ -102,10 +107,34 @@ public final class RecordWriter {
         Known bundle = known(out, backed.bundle());
         name(out.u8(RecordType.BACKED), bundle);
         out.bytes(held.toByteArray()).bytes(backed.prepared().toByteArray());
+        prefetch(backed.batches(), held);
         for (int i = held.nextSetBit(0); i >= 0; i = held.nextSetBit(i + 1)) {
             pack(out, backed.batches().get(i));
         }
         frame.add(new FrameEntry.OwnVotes(false, bundle.leaves, backed.prepared()));
+    }
+
+    /** Other cores made the batches, and each leads to its slice, its bytes and its app. In short loops those misses overlap. */
+    private void prefetch(List<Batch> batches, BitSet held) {
+        var slices = new Slice[held.cardinality()];
+        int count = 0;
+        long read = 0;
+        for (int i = held.nextSetBit(0); i >= 0; i = held.nextSetBit(i + 1)) {
+            Batch batch = batches.get(i);
+            read += batch.height() + batch.parentWord(0) + batch.hashWord(0);
+            if (!batch.isCheckpoint()) {
+                slices[count++] = batch.slice(0);
+            }
+        }
+        var hashCodes = new int[count];
+        for (int i = 0; i < count; i++) {
+            read += slices[i].firstSequence() + slices[i].rowHash() + slices[i].instance();
+            hashCodes[i] = slices[i].credentialHashCode();
+        }
+        for (int hashCode : hashCodes) {
+            read += apps.prefetch(hashCode);
+        }
+        prefetched += read;
     }
 
     private void writeAttested(ByteWriter out, JournalRecord.Attested attested) {
