@@ -14,6 +14,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceTable;
@@ -143,6 +144,13 @@ final class LogReader {
                 .map(anchors::addTo)
                 .map(range -> CertifiedHeader.of(range, range.batches().size() - 1))
                 .orElseGet(() -> trimCovering(partition, height).batch());
+    }
+
+    @Nullable
+    PlacementProof placement(String topic, PlacementIndex placements) {
+        return history.checkpoint(Catalog.GOVERNANCE_PARTITION)
+                .map(latest -> placements.prove(topic, latest))
+                .orElse(null);
     }
 
     ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {

@@ -26,7 +26,6 @@ import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.InFlightSlice;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
@@ -230,6 +229,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 thinSlices += isThin ? 1 : 0;
                 inFlightBytes += sent.slice.costBytes();
                 unanswered.put(sent.slice, sent);
+                if (sent.slice.isPinned()) {
+                    screen.onResend(sequencer.partition);
+                }
                 fresh.add(sent);
                 if (sequencer.queuedCount() > 0) {
                     picker.add(sequencer);
@@ -260,8 +262,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void awaitClocks(Sequencer<PendingMessage> sequencer) {
         if (awaitingClocks.isEmpty()) {
-            ids.askClocksAbout(
-                    sequencer.nextPublisher(), route, new ProvenHead(trusted, sequencer.partition), this::onClocks);
+            ids.askClocksAbout(sequencer.nextPublisher(), route, this::onClocks);
         }
         awaitingClocks.add(sequencer);
     }
