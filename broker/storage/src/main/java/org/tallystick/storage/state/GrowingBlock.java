@@ -3,7 +3,6 @@ package org.tallystick.storage.state;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -15,9 +14,7 @@ import org.tallystick.storage.journal.Extent;
 
 /** Gathers a partition's newest certified batches while they lie scattered in the journal. */
 final class GrowingBlock {
-    /** A {@link BlockStart} in its byte form: one small object to outlive a collection, in place of seven. */
-    private final byte[] start;
-
+    private final BlockStart start;
     private final long parentHeight;
     private final long targetBytes;
     private Map<Long, Batch> carried = Map.of();
@@ -29,7 +26,7 @@ final class GrowingBlock {
     private LockProof certificate;
 
     GrowingBlock(BlockStart start, long targetBytes, LockProof certificate) {
-        this.start = start.encode();
+        this.start = start;
         this.parentHeight = start.parent().height();
         this.targetBytes = targetBytes;
         this.certificate = certificate;
@@ -87,8 +84,7 @@ final class GrowingBlock {
 
     /** The block as it is now, for use outside the state's lock. */
     JournalBlock view(JournalReader records) {
-        return new JournalBlock(
-                records, ByteReader.decode(start, BlockStart::read), places, count, Map.copyOf(carried), certificate);
+        return new JournalBlock(records, start, places, count, Map.copyOf(carried), certificate);
     }
 
     IncomingBlock asIncoming(JournalReader records, Retention retention) {
