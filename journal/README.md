@@ -88,7 +88,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [syncing-the-journal](syncing-the-journal.md) | The journal reuses its files, and tells a torn write from rot. | Holds |
 | [a-cheaper-store](a-cheaper-store.md) | The store's CPU was cut, and it writes once where sorting does not pay. | Amended by [never-standing-still](never-standing-still.md) and [a-lighter-journal-thread](a-lighter-journal-thread.md) |
 | [packing-the-journal](packing-the-journal.md) | The journal takes fewer bytes for each message. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
-| [a-lighter-journal-thread](a-lighter-journal-thread.md) | Frames are applied in the background, and a busy disk does not sort what expires within minutes. | Holds |
+| [a-lighter-journal-thread](a-lighter-journal-thread.md) | Frames are applied in the background, and a busy disk does not sort what expires within minutes. | Amended by [a-bundle-in-the-journal](a-bundle-in-the-journal.md) |
+| [a-bundle-in-the-journal](a-bundle-in-the-journal.md) | Votes name their bundle, the store works from short notes, and a replay is bounded. | Holds |
 | [never-standing-still](never-standing-still.md) | The appending thread never waits for the sorting of history. | Holds |
 | [cutting-blocks-at-the-trim-point](cutting-blocks-at-the-trim-point.md) | A block is cut, so that a liar cannot choose how much space is wasted. | Holds |
 | [a-full-disk-and-repairs](a-full-disk-and-repairs.md) | What a full disk does, and whom a node asks for a repair. | Amended by [shares-that-come-back](shares-that-come-back.md) |
@@ -169,7 +170,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [what-the-new-promises-cost](what-the-new-promises-cost.md) | Expiring IDs and shares added 3 to 6 ms to the p99 on a quiet machine. | Holds |
 | [measuring-a-run](measuring-a-run.md) | How the benchmark offers load without fooling itself. | Holds |
 | [running-kafka-beside-it](running-kafka-beside-it.md) | How Kafka is run and tuned for the comparison. | Holds |
-| [when-the-disk-slows-down](when-the-disk-slows-down.md) | One disk cannot take seven copies for long. The problem is still open. | Amended by [never-standing-still](never-standing-still.md), [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [packing-the-journal](packing-the-journal.md) |
+| [when-the-disk-slows-down](when-the-disk-slows-down.md) | One disk cannot take seven copies for long, and nor can it take as much from plain writers. | Amended by [never-standing-still](never-standing-still.md), [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [packing-the-journal](packing-the-journal.md) |
 | [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) | The brokers' profile is flat, and their CPU buys a shorter delay. | Holds |
 | [the-replicas-cost-per-batch](the-replicas-cost-per-batch.md) | A batch costs the replica's thread mostly cache misses. | Amended by [the-replicas-cache-misses](the-replicas-cache-misses.md) |
 | [what-the-restructuring-cost](what-the-restructuring-cost.md) | The restructuring slowed the replica's thread, and little of that has been won back. | Holds |

@@ -1,6 +1,6 @@
 # When the disk slows down
 
-**Problem, still open.** `peak.yaml` at scale 0.2 ran at a p99 of about 43 ms for 25 to 40 s, and then at 10 to 26 s. On a quiet host it is now 30 to 57 ms, and then 10 s. The figures are in
+**Problem.** `peak.yaml` at scale 0.2 ran at a p99 of about 43 ms for 25 to 40 s, and then at 10 to 26 s. On a quiet host it is now 30 to 57 ms, and then 10 s. The figures are in
 [runs-on-one-machine.md](runs-on-one-machine.md). Cores are half idle meanwhile.
 
 **What is known.**
@@ -44,3 +44,19 @@ No leader changed, no publish failed and no node passed 1,885 MB. The disk recov
 **The cause is outside the virtual machine, as far as we can tell, but we cannot predict it.** On another machine the disk fell from 560 to 340-390 MB/s for
 only 3 s, after about 27 GB, with no discards under way. There a plain script wrote 570 MB/s for 80 s with one short hiccup. So the volume alone does not
 explain it, and our pattern of writes may play a part. Replaying a run's writes from a script would tell.
+
+## Plain writers stall too
+
+`tools/PlainWriters.java` ran on an idle machine of 32 cores, once for each row and in this order. Seven threads each sync 256 KiB at a time, with no broker.
+
+| Offered, MB/s | Blocks | What it held | Median sync, ms |
+|---|---|---|---|
+| 560 | New | 560 for 12 GB, then **295 to 315** for 35 s, then 560 | 2.0, then 6.4 |
+| 560, direct | New | 560 for 22 GB, then 421 to 434 for 10 s | 0.5, then 4.5 |
+| 560 | A lap of 22 GB | 560 for 16 GB, then 376 to 408 for 10 s, and later 313 | 0.8, then 4.8 |
+| 560, on a busy host | A lap of 3.7 GB | 442 to 463 in the first lap, and then 550 to 560 | 1.5 to 3.5 |
+| 420, on a busy host | New | 376 to 389 for 25 s, then 420 with a dip to 316 | 1.1 to 4.0 |
+| 1,500, direct | New | 840 to 990 for 15 GB, then 365 | 1.8, then 3.5 |
+
+**So the cause is not our pattern of writes.** After 12 to 22 GB of new blocks this disk takes 300 to 430 MB/s, probably because a cache of the host's is full. The earlier script had written over a few gigabytes.
+Seven copies of the bare payload at 50,000 a second are 357 MB/s, and 40 s of them are 14 GB, so no layout can count on that rate here. At [1.3 bytes for each of payload](a-bundle-in-the-journal.md), 300 MB/s carry 32,000 messages a second.

@@ -68,3 +68,17 @@ that a partition with tens of thousands of publishers has large block entries.
 - The search for dead files looked at four live ones for each run. With smaller files, a quiet partition's leftovers used up those four, and a
   test of disk use failed. It now counts blocks.
 - The scrub read every block but no directory, so rot there went unseen until the index was lost. The simulator found that.
+
+## Measured again, with bundles
+
+Today's store does both, and `diskMibPerSecond` chooses. `StoreBenchmark` ran both side by side on one disk of a crowded machine, for 30 s at 50,000 messages a second, with the skew of `peak.yaml` and a retention of 30 days.
+
+| | Once | Twice |
+|---|---|---|
+| Bytes written for each byte of payload, without RocksDB's | 1.36 | 2.57 |
+| CPU for a message: appending, and in the background | 3.6 and 2.6 µs | 3.2 and 5.7 µs |
+| Cold read of whole partitions, 1 and 4 threads | 99 and 266 MB/s | 189 and 603 MB/s |
+| Warm read, 1 thread | 213 MB/s | 293 MB/s |
+
+The reads ran for 3 s in a new process, over only 2 GB, some of it still in the journal. The host's cache and read-ahead flatter the unsorted files there, so expect a wider gap on a real disk.
+Sorting costs 3 µs and nearly doubles the writes, and at least doubles the speed of cold reads. So the rule stays: sort while the disk has time, and never what expires within minutes.
