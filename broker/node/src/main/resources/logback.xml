@@ -11,6 +11,7 @@
     </encoder>
   </appender>
   <logger name="org.tallystick.node" level="${tallystick.log:-INFO}"/>
+  <logger name="org.tallystick.gateway.claim" level="${tallystick.log:-INFO}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

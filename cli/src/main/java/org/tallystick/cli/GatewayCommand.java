@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,16 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--key", paramLabel = "FILE", description = "With --users: its private key, as PEM.")
     private @Nullable Path key;
 
+    // With it, a gateway that dies costs its clients about a second in place of twelve. It is off by default, because
+    // only the operator knows the addresses. Turn it on in production. See journal/a-cluster-of-gateways.md.
+    @Option(
+            names = "--cluster",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description =
+                    "All the gateways that serve these apps together, this one included, as clients reach them. Default: it runs alone.")
+    private List<String> cluster = new ArrayList<>();
+
     @Option(
             names = "--producer-idle",
             paramLabel = "SECONDS",
@@ -109,13 +121,18 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
+        String own = (advertised == null ? host : advertised) + ":" + port;
+        if (!cluster.isEmpty() && !cluster.contains(own)) {
+            throw new CommandException("--cluster must list this gateway too, as clients reach it: " + own + ".");
+        }
         Address monitored = http == null ? null : Address.parse(http);
         var gateway = Gateway.unlessServedElsewhere(new GatewayOptions(
                 listen,
                 advertised == null ? host : advertised,
                 loginPolicy(),
                 producerIdle,
-                topics.policy(users != null)));
+                topics.policy(users != null),
+                cluster.stream().map(Address::parse).toList()));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
         if (monitored != null) {
             new HttpPort(monitored, routesOf(gateway)).start();

@@ -1,5 +1,7 @@
 package org.tallystick.gateway;
 
+import org.tallystick.gateway.wire.Futures;
+import java.time.Duration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
-import org.tallystick.gateway.admin.ClusterMetadata;
+import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
@@ -29,6 +31,7 @@ import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 
 /** A running gateway. It writes nothing to its own disk: all that must outlive it is in the exchange. */
@@ -44,16 +47,23 @@ public final class Gateway implements AutoCloseable {
 
     private static final long STUCK_SECONDS = 5;
 
-    private final GatewayOptions options;
+    /** Each partition's end takes a question to a quorum. */
+private static final Duration LAGS_LAST = Duration.ofSeconds(10);
+
+private static final long LAGS_WAIT_SECONDS = 2;
+
+private final GatewayOptions options;
     private final KafkaListener listener;
     private final ClientRuntime runtime;
-    private final ClusterMetadata cluster;
+    private final PeerGateways peers;
     private final GatewayMeters meters;
     private final String socket;
     private final Map<AppId, RequestRouter.Shared> apps = new ConcurrentHashMap<>();
     private final CompletableFuture<ServedElsewhereException> stopped = new CompletableFuture<>();
 
-    /** Returns once it listens. It connects to the exchange when a Kafka client first needs that. */
+    private long lagsAtNanos = System.nanoTime() - LAGS_LAST.toNanos();
+
+/** Returns once it listens. It connects to the exchange when a Kafka client first needs that. */
     public Gateway(GatewayOptions options) throws IOException {
         this(options, false);
     }
@@ -63,7 +73,10 @@ public final class Gateway implements AutoCloseable {
         this.listener = new KafkaListener(options.listen(), options.loginPolicy(), THREADS, new Sessions());
         this.meters = new GatewayMeters(listener::freeMemoryBytes);
         this.runtime = new ClientRuntime(THREADS);
-        this.cluster = new ClusterMetadata(options.advertisedHost(), listener.port());
+        this.peers = new PeerGateways(
+                new Address(options.advertisedHost(), listener.port()),
+                options.cluster(),
+                () -> apps.values().forEach(shared -> shared.claim().onPeerLost()));
         this.socket = options.listen().getHostString() + ":" + listener.port() + " on " + hostName();
         if (claimsFirst && options.loginPolicy() instanceof LoginPolicy.Open(ClientProfile only)) {
             Throwable refusal =
@@ -95,7 +108,7 @@ public final class Gateway implements AutoCloseable {
 
     /** What to give Kafka clients as {@code bootstrap.servers}. */
     public String address() {
-        return cluster.host() + ":" + cluster.port();
+        return peers.own().toString();
     }
 
     /** Completes if it has stopped listening, because another gateway serves its only app. */
@@ -103,10 +116,15 @@ public final class Gateway implements AutoCloseable {
         return stopped;
     }
 
-    /** In Prometheus's text format. */
-    public String metrics() {
-        return meters.scrape();
-    }
+    /** In Prometheus's text format. It may wait for two seconds. */
+    public synchronized String metrics() {
+if (System.nanoTime() - lagsAtNanos > LAGS_LAST.toNanos()) {
+lagsAtNanos = System.nanoTime();
+var byApp = new ConcurrentHashMap<String, Map<String, Long>>();
+Futures.forEach(apps.values(), shared -> shared.coordinator().lags().thenApply(lags -> byApp.merge(shared.app().name(), lags, (one, other) -> one.isEmpty() ? other : one)))
+.orTimeout(LAGS_WAIT_SECONDS, TimeUnit.SECONDS).handle((_, _) -> true).join();
+meters.setLags(byApp); }
+return meters.scrape(); }
 
     /** Empty unless a restart would help. It may wait for some seconds. */
     public Optional<String> whyUnhealthy() {
@@ -117,11 +135,12 @@ public final class Gateway implements AutoCloseable {
                 .join();
     }
 
-    /** Empty while it can serve all its apps' groups and idempotent producers. An app that is revoked does not count. */
+    /** Empty while it can serve all its apps' groups and idempotent producers, or knows who does. An app that is revoked does not count. */
     public Optional<String> whyNotReady() {
         List<String> unserved = apps.values().stream()
-                .filter(shared ->
-                        !shared.claim().isValid() && !shared.app().revoked().isDone())
+                .filter(shared -> !shared.claim().isValid()
+                        && !shared.claim().knowsItsHolder()
+                        && !shared.app().revoked().isDone())
                 .map(shared -> shared.app().name())
                 .toList();
         return unserved.isEmpty()
@@ -146,19 +165,21 @@ public final class Gateway implements AutoCloseable {
             RequestRouter.Shared shared = sharedBy(profile);
             return meters.measuring(
                     shared.app().name(),
-                    new RequestRouter(shared, cluster, memory, thread, clientHost, connection, inflow));
+                    new RequestRouter(shared, peers, memory, thread, clientHost, connection, inflow));
         }
     }
 
-    /** Fails only if another gateway serves the app. Reading needs no claim, so it must go on without a quorum (P5). */
+    /** Fails only if a gateway outside its cluster serves the app. Reading needs no claim, so it must go on without a quorum (P5). */
     private CompletableFuture<Void> claim(ClientProfile profile, long waitSeconds) {
-        return sharedBy(profile)
-                .claim()
-                .confirmed()
+        ServingClaim claim = sharedBy(profile).claim();
+        return (claim.knowsItsHolder() ? claim.locate().<Void>thenApply(_ -> null) : claim.confirmedLately())
                 .copy()
                 .orTimeout(waitSeconds, TimeUnit.SECONDS)
                 .exceptionally(error -> {
                     if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException refusal) {
+                        if (refusal.isByAPeer()) {
+                            return null;
+                        }
                         throw refusal;
                     }
                     LOG.warn(
@@ -178,7 +199,7 @@ public final class Gateway implements AutoCloseable {
         String member = profile.roster().memberName(id.member());
         var app = new GatewayApp(runtime.connect(profile, ClientOptions.DEFAULT), member, id, options.topics());
         ScheduledExecutorService thread = listener.nextThread();
-        var claim = new ServingClaim(app, thread, socket);
+        var claim = new ServingClaim(app, thread, socket, peers);
         var shared = new RequestRouter.Shared(
                 app,
                 claim,
@@ -186,7 +207,7 @@ public final class Gateway implements AutoCloseable {
                 new GroupCoordinator(app, claim, thread));
         String name = app.name();
         meters.addApp(name, () -> holdsClaimOf(name));
-        claim.lost().thenAccept(reason -> stopServing(id, shared, reason));
+        claim.lost().thenAccept(reason -> stopServing(profile, shared, reason));
         return shared;
     }
 
@@ -196,22 +217,26 @@ public final class Gateway implements AutoCloseable {
                         shared.app().name().equals(app) && shared.claim().isValid());
     }
 
-    /** With several users the others go on, and the app's next login asks again. */
-    private void stopServing(AppId id, RequestRouter.Shared shared, ServedElsewhereException reason) {
+    /** With several users the others go on, and the app's next login asks again. In a cluster it stands by from then on. */
+    private void stopServing(ClientProfile profile, RequestRouter.Shared shared, ServedElsewhereException reason) {
         shared.coordinator().close();
         Thread.startVirtualThread(shared.app().client()::close);
-        if (options.loginPolicy() instanceof LoginPolicy.Open) {
+        if (options.loginPolicy() instanceof LoginPolicy.Open && !reason.isByAPeer()) {
             listener.stopAccepting();
             stopped.complete(reason);
         } else {
             LOG.warn("{}", reason.getMessage());
-            apps.remove(id, shared);
+            apps.remove(profile.credential().app(), shared);
+            if (reason.isByAPeer()) {
+                var _ = sharedBy(profile).claim().locate();
+            }
         }
     }
 
     /** Messages that it has not acknowledged may still be logged, and their producers send them again. */
     @Override
     public void close() {
+        peers.close();
         listener.close();
         runtime.close();
     }

@@ -1,5 +1,9 @@
 package org.tallystick.gateway;
 
+import java.util.ArrayList;
+import java.util.Map;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -20,12 +24,13 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.RequestHandler;
 
-/** What Prometheus sees of a gateway. No label comes from a client, so the number of series is bounded. Thread-safe. */
+/** What Prometheus sees of a gateway. Only the names of groups come from clients, and their number is bounded. Thread-safe. */
 final class GatewayMeters {
     private static final String PREFIX = "tallystick.gateway.";
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final AtomicInteger connections = new AtomicInteger();
+private final MultiGauge lag = MultiGauge.builder(PREFIX + "lag.records").description("Records beyond a group's committed offsets.").register(registry);
 
     GatewayMeters(Supplier<Number> freeMemoryBytes) {
         Gauge.builder(PREFIX + "connections", connections::get)
@@ -85,7 +90,13 @@ final class GatewayMeters {
                         .increment(count));
     }
 
-    String scrape() {
+    /** @param byApp and then by group */
+void setLags(Map<String, Map<String, Long>> byApp) {
+var rows = new ArrayList<MultiGauge.Row<?>>();
+byApp.forEach((app, groups) -> groups.forEach((group, records) -> rows.add(MultiGauge.Row.of(Tags.of("app", app, "group", group), records))));
+lag.register(rows, true); }
+
+String scrape() {
         return registry.scrape();
     }
 }

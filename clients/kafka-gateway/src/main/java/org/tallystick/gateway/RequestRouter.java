@@ -3,8 +3,10 @@ package org.tallystick.gateway;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.tallystick.gateway.admin.ClusterMetadata;
 import org.tallystick.gateway.admin.TopicAdmin;
+import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
@@ -41,7 +44,8 @@ final class RequestRouter implements RequestHandler {
     record Shared(GatewayApp app, ServingClaim claim, ProduceHandler produce, GroupCoordinator coordinator) {}
 
     private final Shared shared;
-    private final ClusterMetadata cluster;
+    private final PeerGateways peers;
+    private final Inflow inflow;
     private final String clientHost;
     private final ConnectionHandle connection;
 
@@ -51,14 +55,15 @@ final class RequestRouter implements RequestHandler {
 
     RequestRouter(
             Shared shared,
-            ClusterMetadata cluster,
+            PeerGateways peers,
             MemoryShare memory,
             ScheduledExecutorService thread,
             String clientHost,
             ConnectionHandle connection,
             Inflow inflow) {
         this.shared = shared;
-        this.cluster = cluster;
+        this.peers = peers;
+        this.inflow = inflow;
         this.clientHost = clientHost;
         this.connection = connection;
         this.memory = memory;
@@ -75,15 +80,21 @@ final class RequestRouter implements RequestHandler {
             throw end;
         }
         GatewayApp app = shared.app;
-        ClusterMetadata shown = cluster.shownTo(software);
+        boolean standsBy = shared.claim.standsBy();
         return switch (request) {
+            case ProduceRequest _ when standsBy -> sendProducerAway();
+            case InitProducerIdRequest producer
+            when standsBy -> shared.produce.newProducerIdForTheHolder(producer, connection);
             case ProduceRequest produce -> producing.answer(produce, software, beganAtNanos);
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
-            case MetadataRequest metadata -> shown.metadata(app, metadata).thenApply(this::inTheClientsOrder);
-            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(shown.describe(app));
-            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(shown.coordinator(find));
+            case MetadataRequest metadata ->
+                clusterFor(software)
+                        .thenCompose(shown -> shown.metadata(app, metadata))
+                        .thenApply(this::inTheClientsOrder);
+            case DescribeClusterRequest _ -> clusterFor(software).thenApply(shown -> shown.describe(app));
+            case FindCoordinatorRequest find -> clusterFor(software).thenApply(shown -> shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
@@ -95,6 +106,24 @@ final class RequestRouter implements RequestHandler {
                         new GroupCoordinator.Caller(
                                 Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory, connection));
         };
+    }
+
+    private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software) {
+        return shared.claim
+                .locate()
+                .thenApply(holder -> ClusterMetadata.shownTo(
+                        software,
+                        holder,
+                        Stream.concat(Stream.of(peers.own()), peers.running().stream())
+                                .toList()));
+    }
+
+    /** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */
+    private CompletableFuture<ApiMessage> sendProducerAway() {
+        inflow.pauseUntil(new CompletableFuture<>());
+        inflow.hangUp();
+        return CompletableFuture.failedFuture(
+                Errors.NOT_LEADER_OR_FOLLOWER.exception("This gateway only stands by for the app."));
     }
 
     private MetadataResponseData inTheClientsOrder(MetadataResponseData answer) {

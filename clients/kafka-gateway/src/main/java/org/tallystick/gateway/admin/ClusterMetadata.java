@@ -3,6 +3,8 @@ package org.tallystick.gateway.admin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
@@ -25,26 +27,39 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.Address;
 
 /**
- * Describes the exchange as a Kafka cluster of one broker, the gateway, which leads every partition. Leaders change behind it
- * without any client having to hear of it.
+ * Describes the exchange as a Kafka cluster whose brokers are gateways. The one that serves the app leads every partition and coordinates
+ * every group. Leaders change behind it without any client having to hear of it.
+ *
+ * @param brokers all that clients may turn to, the leader included
  */
-public record ClusterMetadata(String host, int port, int broker) {
-    /**
-     * Gateways at different addresses are different brokers. librdkafka would otherwise overwrite the one's address with the other's,
-     * and never come back to it. The ID is small, because the Java client numbers coordinators down from the largest integer.
-     */
-    public ClusterMetadata(String host, int port) {
-        this(host, port, Math.floorMod((long) host.hashCode() + (long) port * 65_537, (1 << 29) - 3));
-    }
-
+public record ClusterMetadata(Node leader, List<Node> brokers) {
     /**
      * P4: to kafkajs all gateways are one broker. It lends a request its sequence numbers under a lock for each broker, so with two
      * a retry could get other numbers while a request to the dead gateway holds its own.
      */
-    public ClusterMetadata shownTo(ClientSoftware software) {
-        return software == ClientSoftware.UNNAMED ? new ClusterMetadata(host, port, 0) : this;
+    public static ClusterMetadata shownTo(ClientSoftware software, Address leader, List<Address> standbys) {
+        if (software == ClientSoftware.UNNAMED) {
+            var only = new Node(0, leader.host(), leader.port());
+            return new ClusterMetadata(only, List.of(only));
+        }
+        return new ClusterMetadata(
+                brokerAt(leader),
+                Stream.concat(Stream.of(leader), standbys.stream())
+                        .distinct()
+                        .map(ClusterMetadata::brokerAt)
+                        .toList());
+    }
+
+    /**
+     * Gateways at different addresses are different brokers. librdkafka would otherwise overwrite the one's address with the other's,
+     * and never come back to it. The ID is small, because the Java client numbers coordinators down from the largest integer.
+     */
+    private static Node brokerAt(Address gateway) {
+        int id = Math.floorMod((long) gateway.host().hashCode() + (long) gateway.port() * 65_537, (1 << 29) - 3);
+        return new Node(id, gateway.host(), gateway.port());
     }
 
     public CompletableFuture<MetadataResponseData> metadata(GatewayApp app, MetadataRequest request) {
@@ -61,11 +76,13 @@ public record ClusterMetadata(String host, int port, int broker) {
                         asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
         return topics.thenApply(found -> new MetadataResponseData()
                         .setClusterId(idOf(app))
-                        .setControllerId(broker)
-                        .setBrokers(new MetadataResponseBrokerCollection(List.of(new MetadataResponseBroker()
-                                .setNodeId(broker)
-                                .setHost(host)
-                                .setPort(port))))
+                        .setControllerId(leader.id())
+                        .setBrokers(new MetadataResponseBrokerCollection(brokers.stream()
+                                .map(one -> new MetadataResponseBroker()
+                                        .setNodeId(one.id())
+                                        .setHost(one.host())
+                                        .setPort(one.port()))
+                                .toList()))
                         .setTopics(new MetadataResponseTopicCollection(found)))
                 .thenCompose(answer -> AuthorizedOperations.addTo(answer, request, app));
     }
@@ -109,9 +126,9 @@ public record ClusterMetadata(String host, int port, int broker) {
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
-                                .setLeaderId(broker)
-                                .setReplicaNodes(List.of(broker))
-                                .setIsrNodes(List.of(broker)))
+                                .setLeaderId(leader.id())
+                                .setReplicaNodes(List.of(leader.id()))
+                                .setIsrNodes(List.of(leader.id())))
                         .toList());
     }
 
@@ -128,11 +145,13 @@ public record ClusterMetadata(String host, int port, int broker) {
         return new DescribeClusterResponseData()
                 .setClusterAuthorizedOperations(AuthorizedOperations.ON_THE_CLUSTER)
                 .setClusterId(idOf(app))
-                .setControllerId(broker)
-                .setBrokers(new DescribeClusterBrokerCollection(List.of(new DescribeClusterBroker()
-                        .setBrokerId(broker)
-                        .setHost(host)
-                        .setPort(port))));
+                .setControllerId(leader.id())
+                .setBrokers(new DescribeClusterBrokerCollection(brokers.stream()
+                        .map(one -> new DescribeClusterBroker()
+                                .setBrokerId(one.id())
+                                .setHost(one.host())
+                                .setPort(one.port()))
+                        .toList()));
     }
 
     public FindCoordinatorResponseData coordinator(FindCoordinatorRequest request) {
@@ -143,9 +162,9 @@ public record ClusterMetadata(String host, int port, int broker) {
             return new FindCoordinatorResponseData()
                     .setErrorCode(code)
                     .setErrorMessage(message)
-                    .setNodeId(broker)
-                    .setHost(host)
-                    .setPort(port);
+                    .setNodeId(leader.id())
+                    .setHost(leader.host())
+                    .setPort(leader.port());
         }
         return new FindCoordinatorResponseData()
                 .setCoordinators(request.data().coordinatorKeys().stream()
@@ -153,9 +172,9 @@ public record ClusterMetadata(String host, int port, int broker) {
                                 .setKey(key)
                                 .setErrorCode(code)
                                 .setErrorMessage(message)
-                                .setNodeId(broker)
-                                .setHost(host)
-                                .setPort(port))
+                                .setNodeId(leader.id())
+                                .setHost(leader.host())
+                                .setPort(leader.port()))
                         .toList());
     }
 }

@@ -5,26 +5,27 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.gateway.claim.HandoverLog.Note;
+import org.tallystick.gateway.claim.PeerGateways.State;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.ServedElsewhereException;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.roster.Address;
 
 /**
  * Makes this gateway the only one that serves an app's groups and idempotent producers.
@@ -37,12 +38,24 @@ import org.tallystick.ledger.log.RowKey;
  * <p>A newcomer that finds a question waits for the answer to that one. So only an answer or a takeover ever follows a question,
  * and two newcomers cannot take each other's questions for a dead holder's answers.
  *
+ * <p>In a cluster, a newcomer that is refused stands by, and asks again when its clients look for the holder or the holder seems to have
+ * stopped. It does not wait out the holder's validity. So there an answer that rests on the claim waits for a look that began after its
+ * request came. Only heartbeats do not, and the successor allows for those.
+ *
  * <p>Its thread does all the work.
  */
 public final class ServingClaim {
+    private static final Logger LOG = LoggerFactory.getLogger(ServingClaim.class);
     private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration VALIDITY = Duration.ofSeconds(4);
     private static final Duration ANSWER_WAIT = Duration.ofSeconds(5);
+
+    /** For a holder that does not answer its peers' probes either. It is still enough for one look and one write. */
+    private static final Duration SILENT_PEER_WAIT = Duration.ofMillis(1500);
+
+    /** After this long a client is told of this gateway, which can serve readers without a quorum (P5). */
+    private static final Duration SEARCH_WAIT = Duration.ofSeconds(4);
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final Duration NEW_PRODUCER_WAIT = Duration.ofSeconds(5);
     private static final Duration LAST_WRITE_WAIT = Duration.ofSeconds(60);
@@ -60,55 +73,6 @@ public final class ServingClaim {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /**
-     * The register's value.
-     *
-     * @param process drawn at random when the holder started
-     * @param socket the holder's host and port. Whoever listens there now knows that the holder is dead, and need not ask
-     * @param key the short hash of the holder's signing key, which the publisher IDs in its handover belong to
-     */
-    private record Holder(long process, String socket, long key, byte[] handover, boolean isQuestion) {
-        /** Stands in for a value that has expired, or that a stolen key has spoilt. */
-        static final Holder UNKNOWN = new Holder(0, "an unknown address", 0, new byte[0], false);
-
-        static Holder of(Version version) {
-            byte[] value = version.value();
-            try {
-                return value == null ? UNKNOWN : decode(value);
-            } catch (MalformedException e) {
-                return UNKNOWN;
-            }
-        }
-
-        static Holder decode(byte[] value) {
-            return ByteReader.decode(value, in -> {
-                in.skip(Long.BYTES);
-                long process = in.i64();
-                String socket = in.string(Limits.KIB);
-                byte[] handover = in.bytes(Limits.MIB);
-                boolean isQuestion = in.bool();
-                // A value of format level 1 ends here.
-                return new Holder(process, socket, in.remaining() > 0 ? in.i64() : 0, handover, isQuestion);
-            });
-        }
-
-        Holder asQuestion() {
-            return new Holder(process, socket, key, handover, true);
-        }
-
-        /** The random mark keeps another process's write of the same value from passing for this one. */
-        byte[] encode() {
-            return new ByteWriter()
-                    .i64(RANDOM.nextLong())
-                    .i64(process)
-                    .string(socket)
-                    .bytes(handover)
-                    .bool(isQuestion)
-                    .i64(key)
-                    .toArray();
-        }
-    }
-
     /** A time, and the first producer ID that was given out after it. */
     private record Moment(long millis, long nextProducerId) {}
 
@@ -116,6 +80,7 @@ public final class ServingClaim {
     private final Register register;
     private final ScheduledExecutorService thread;
     private final String socket;
+    private final PeerGateways peers;
     private final long key;
     private final long process = RANDOM.nextLong(1, Long.MAX_VALUE);
     private final ProducerIds producerIds = new ProducerIds(process, RANDOM.nextLong());
@@ -123,6 +88,15 @@ public final class ServingClaim {
     private final CompletableFuture<ServedElsewhereException> lost = new CompletableFuture<>();
     private volatile long validUntilNanos = System.nanoTime();
     private CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
+
+    /** Completes with the look after the one that is under way. Null if nobody waits for that. */
+    private @Nullable CompletableFuture<Void> nextLook;
+
+    /** The peer that it stands by for, and when it last found that to be the holder. */
+    private volatile @Nullable Address servingPeer;
+
+    private long peerFoundAtNanos;
+    private volatile boolean hasBeenHeld;
 
     /** Its last write. Null until it holds the claim. */
     private @Nullable Version own;
@@ -144,15 +118,17 @@ public final class ServingClaim {
     private @Nullable Future<?> timer;
 
     /** It does nothing until {@link #confirmed} is first called. */
-    public ServingClaim(GatewayApp app, ScheduledExecutorService thread, String socket) {
+    public ServingClaim(GatewayApp app, ScheduledExecutorService thread, String socket, PeerGateways peers) {
+        this.peers = peers;
         this.app = app;
         this.register = app.client().appWideRegister(REGISTER);
         this.thread = thread;
         this.socket = socket;
         this.key = RowKey.signerOf(app.id().keys().signing());
         this.handover = new HandoverLog(
-                offset ->
-                        register.valueAt(offset).thenApply(found -> found.map(value -> Holder.decode(value).handover)),
+                offset -> register.valueAt(offset)
+                        .thenApply(found ->
+                                found.map(value -> ClaimHolder.decode(value).handover())),
                 () -> thread.execute(this::work));
         app.revoked().thenAcceptAsync(this::onRevoked, thread);
     }
@@ -167,7 +143,7 @@ public final class ServingClaim {
         return term;
     }
 
-    /** Completes if it is refused or replaced. That is final. */
+    /** Completes if it is replaced, or refused by a gateway that is not of its cluster. That is final. */
     public CompletableFuture<ServedElsewhereException> lost() {
         return lost;
     }
@@ -177,8 +153,78 @@ public final class ServingClaim {
         return stoppingAfterALoss;
     }
 
-    /** Completes once no other gateway can be serving the app, which is usually at once. Any thread may call it. */
+    /** For how long after a takeover the last holder may go on answering heartbeats. */
+    public Duration overlap() {
+        return peers.isCluster() ? VALIDITY : Duration.ZERO;
+    }
+
+    /** True in a cluster until this gateway holds the claim. Any thread may call it. */
+    public boolean standsBy() {
+        return peers.isCluster() && !hasBeenHeld;
+    }
+
+    /** True if it stands by for a peer that is running. Any thread may call it. */
+    public boolean knowsItsHolder() {
+        Address peer = servingPeer;
+        return standsBy() && peer != null && peers.stateOf(peer) == State.RUNNING;
+    }
+
+    /** Where the app's clients should go. It takes the claim if nobody else has it. It never fails, and any thread may call it. */
+    public CompletableFuture<Address> locate() {
+        if (!standsBy()) {
+            return CompletableFuture.completedFuture(peers.own());
+        }
+        return DONE.thenComposeAsync(
+                        _ -> {
+                            if (!knowsItsHolder()) {
+                                return confirmedLately();
+                            }
+                            // It may be running and yet be cut off from the exchange, and its clients then keep coming
+                            // here.
+                            if (System.nanoTime() - peerFoundAtNanos > ANSWER_WAIT.toNanos()) {
+                                work();
+                            }
+                            return DONE;
+                        },
+                        thread)
+                .orTimeout(SEARCH_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((_, error) -> {
+                    Address peer = servingPeer;
+                    boolean isElsewhere = knowsItsHolder()
+                            || (error != null && KafkaErrors.causeOf(error) instanceof ServedElsewhereException);
+                    return isElsewhere && standsBy() && peer != null ? peer : peers.own();
+                });
+    }
+
+    /** A peer has stopped running. Any thread may call it. */
+    public void onPeerLost() {
+        thread.execute(() -> {
+            if (standsBy() && !knowsItsHolder()) {
+                work();
+            }
+        });
+    }
+
+    /** Completes once no other gateway can have been serving the app at this call. Any thread may call it. */
     public CompletableFuture<Void> confirmed() {
+        if (!peers.isCluster()) {
+            return confirmedLately();
+        }
+        return DONE.thenComposeAsync(
+                _ -> {
+                    if (lost.isDone() || app.revoked().isDone()) {
+                        return nextConfirmation;
+                    }
+                    CompletableFuture<Void> look = nextLook == null ? new CompletableFuture<>() : nextLook;
+                    nextLook = look;
+                    work();
+                    return look;
+                },
+                thread);
+    }
+
+    /** The same, which is usually at once. In a cluster, a successor may have been serving for up to {@link #VALIDITY}. */
+    public CompletableFuture<Void> confirmedLately() {
         return isValid()
                 ? DONE
                 : DONE.thenComposeAsync(
@@ -204,20 +250,30 @@ public final class ServingClaim {
             timer.cancel(false);
         }
         Future<?> overdue = thread.schedule(app::askIfRevoked, ANSWER_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> look = nextLook;
+        nextLook = null;
         Version held = own;
         Futures.attempt(() -> held == null ? acquire(MAX_TRIES) : keep(held))
                 .whenCompleteAsync(
                         (_, error) -> {
                             overdue.cancel(false);
                             onWorked(error);
+                            settle(look, error);
                         },
                         thread);
+    }
+
+    private static void settle(@Nullable CompletableFuture<Void> look, @Nullable Throwable error) {
+        if (look != null) {
+            var _ = error == null ? look.complete(null) : look.completeExceptionally(error);
+        }
     }
 
     /** No write can succeed any more. Whoever asks from now on gets the error from {@link #nextConfirmation}, which stays. */
     private void onRevoked(ClientException revocation) {
         validUntilNanos = System.nanoTime();
         handover.fail(revocation);
+        settle(nextLook, revocation);
         nextConfirmation.completeExceptionally(revocation);
     }
 
@@ -234,7 +290,7 @@ public final class ServingClaim {
         if (error == null) {
             timer = thread.schedule(
                     this::work,
-                    isValid() && !handover.hasUnwritten() ? LOOK_INTERVAL.toMillis() : 0,
+                    isValid() && !handover.hasUnwritten() && nextLook == null ? LOOK_INTERVAL.toMillis() : 0,
                     TimeUnit.MILLISECONDS);
             if (isValid()) {
                 nextConfirmation = new CompletableFuture<>();
@@ -244,13 +300,19 @@ public final class ServingClaim {
         }
         register.close();
         mustReread = true;
-        if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException end) {
+        settle(nextLook, error);
+        nextLook = null;
+        if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException end && !(own == null && end.isByAPeer())) {
             validUntilNanos = System.nanoTime();
             lost.complete(end);
             handover.fail(end);
         } else {
             nextConfirmation = new CompletableFuture<>();
-            timer = own == null ? null : thread.schedule(this::work, RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+            // The holder may have stopped while it was being asked.
+            boolean mustAskAgain = servingPeer != null && peers.stateOf(servingPeer) == State.GONE;
+            timer = own == null && !mustAskAgain
+                    ? null
+                    : thread.schedule(this::work, RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
         }
         waiting.completeExceptionally(error);
     }
@@ -259,14 +321,17 @@ public final class ServingClaim {
         return register.latest()
                 .thenComposeAsync(
                         found -> {
-                            Holder holder = Holder.of(found);
+                            ClaimHolder holder = ClaimHolder.of(found);
                             if (triesLeft == 0) {
                                 throw refusedBy(holder);
                             }
-                            if (found.writes() == 0 || holder.socket.equals(socket)) {
+                            if (found.writes() == 0 || holder.socket().equals(socket) || is(State.GONE, holder)) {
                                 return takeOver(found);
                             }
-                            return (holder.isQuestion
+                            if (is(State.RUNNING, holder) && !Objects.equals(holder.address(), servingPeer)) {
+                                throw refusedBy(holder);
+                            }
+                            return (holder.isQuestion()
                                             ? CompletableFuture.completedFuture(found)
                                             : register.replace(
                                                     found, holder.asQuestion().encode()))
@@ -274,6 +339,18 @@ public final class ServingClaim {
                         },
                         thread)
                 .exceptionallyCompose(error -> ifOvertaken(error, () -> afterPause(() -> acquire(triesLeft - 1))));
+    }
+
+    private boolean is(State state, ClaimHolder holder) {
+        Address address = holder.address();
+        return address != null && peers.contains(address) && peers.stateOf(address) == state;
+    }
+
+    private Duration patienceWith(ClaimHolder holder) {
+        if (is(State.GONE, holder)) {
+            return Duration.ZERO;
+        }
+        return is(State.SILENT, holder) ? SILENT_PEER_WAIT : ANSWER_WAIT;
     }
 
     private CompletableFuture<Void> ifOvertaken(Throwable error, Supplier<CompletableFuture<Void>> step) {
@@ -289,7 +366,8 @@ public final class ServingClaim {
             if (writes > question.writes()) {
                 return refuse();
             }
-            return System.nanoTime() - sinceNanos < ANSWER_WAIT.toNanos()
+            return System.nanoTime() - sinceNanos
+                            < patienceWith(ClaimHolder.of(question)).toNanos()
                     ? awaitAnswer(question, sinceNanos)
                     : takeOver(question).exceptionallyCompose(error -> ifOvertaken(error, this::refuse));
         });
@@ -297,7 +375,8 @@ public final class ServingClaim {
 
     /** It reads who serves, as that may be another newcomer. */
     private CompletableFuture<Void> refuse() {
-        return register.latest().thenCompose(found -> CompletableFuture.failedFuture(refusedBy(Holder.of(found))));
+        return register.latest()
+                .thenComposeAsync(found -> CompletableFuture.failedFuture(refusedBy(ClaimHolder.of(found))), thread);
     }
 
     private <T> CompletableFuture<T> afterPause(Supplier<CompletableFuture<T>> step) {
@@ -323,18 +402,21 @@ public final class ServingClaim {
             return app.client()
                     .register(REGISTER)
                     .read()
-                    .thenCompose(value ->
-                            handover.restore(value.map(Holder::decode).orElse(Holder.UNKNOWN).handover, thread));
+                    .thenCompose(value -> handover.restore(
+                            value.map(ClaimHolder::decode)
+                                    .orElse(ClaimHolder.UNKNOWN)
+                                    .handover(),
+                            thread));
         }
-        Holder holder = Holder.of(last);
-        if (holder.key == key) {
-            return handover.restore(holder.handover, thread);
+        ClaimHolder holder = ClaimHolder.of(last);
+        if (holder.key() == key) {
+            return handover.restore(holder.handover(), thread);
         }
         return DONE.thenRunAsync(
                 () -> {
                     // P4: this key can neither ask about another key's publisher IDs nor fence them, so their runs are
                     // as good as lost.
-                    if (handover.restoreNotes(holder.handover)) {
+                    if (handover.restoreNotes(holder.handover())) {
                         List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS)
                                 .forEach(note -> doubt(
                                         note,
@@ -368,8 +450,8 @@ public final class ServingClaim {
                 .thenComposeAsync(
                         found -> {
                             if (found.writes() > held.writes()) {
-                                Holder holder = Holder.of(found);
-                                if (holder.process != process && holder.process != Holder.UNKNOWN.process) {
+                                ClaimHolder holder = ClaimHolder.of(found);
+                                if (holder.process() != process && holder.process() != ClaimHolder.UNKNOWN.process()) {
                                     throw replacedBy(holder);
                                 }
                                 return write(found);
@@ -434,13 +516,19 @@ public final class ServingClaim {
 
     private CompletableFuture<Void> write(Version last) {
         long startNanos = System.nanoTime();
-        return register.replace(last, new Holder(process, socket, key, handover.encode(), false).encode())
+        var value =
+                new ClaimHolder(process, socket, key, handover.encode(), false, peers.isCluster() ? peers.own() : null);
+        return register.replace(last, value.encode())
                 .thenAcceptAsync(
                         written -> {
                             Version before = own;
                             if (before == null) {
                                 term = FIRST_TERM + written.writes();
                                 heldSince = now();
+                                hasBeenHeld = true;
+                                if (peers.isCluster()) {
+                                    LOG.info("This gateway serves {} now.", app.name());
+                                }
                             }
                             onLooked(startNanos);
                             lapsedBeforeWrite = lapsedUntil;
@@ -502,11 +590,23 @@ public final class ServingClaim {
      * doubt after that. Any thread may call it.
      */
     public CompletableFuture<Long> newProducerId() {
-        return confirmed()
+        return confirmedLately()
                 // The look that is under way may be as old as the outage, and fail just before the members are back.
-                .exceptionallyCompose(_ -> confirmed())
+                .exceptionallyCompose(_ -> confirmedLately())
                 .orTimeout(NEW_PRODUCER_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((_, _) -> producerIds.next());
+    }
+
+    /** For a gateway that {@link #standsBy}. Empty if the holder would doubt the ID, as it does all but its own after a recovery. */
+    public CompletableFuture<OptionalLong> newProducerIdForTheHolder(Duration recognisedFor) {
+        return locate().thenApplyAsync(
+                        _ -> {
+                            long id = producerIds.next();
+                            return doubtAbout(id, recognisedFor) == null && !mayHaveLostMarksOf(id, recognisedFor)
+                                    ? OptionalLong.of(id)
+                                    : OptionalLong.empty();
+                        },
+                        thread);
     }
 
     /**
@@ -547,14 +647,24 @@ public final class ServingClaim {
         return known.doubts(producerId, recognisedFor, System.currentTimeMillis()) ? known.doubtedSinceMillis() : 0;
     }
 
-    private ServedElsewhereException refusedBy(Holder holder) {
-        return new ServedElsewhereException("Another gateway already serves " + app.name() + ", at " + holder.socket
+    private ServedElsewhereException refusedBy(ClaimHolder holder) {
+        if (peers.contains(holder.address())) {
+            servingPeer = holder.address();
+            peerFoundAtNanos = System.nanoTime();
+            handover.restoreNotes(holder.handover());
+            return new ServedElsewhereException(
+                    "The gateway at " + holder.address() + " serves " + app.name() + ".", true);
+        }
+        return new ServedElsewhereException("Another gateway already serves " + app.name() + ", at " + holder.socket()
                 + ". Two would each run its groups, and every message would be processed twice. Use that gateway,"
-                + " stop it first, or give this one another app's credential.");
+                + " stop it first, give both the same --cluster, or give this one another app's credential.");
     }
 
-    private ServedElsewhereException replacedBy(Holder holder) {
-        return new ServedElsewhereException("The gateway at " + holder.socket + " has taken over " + app.name()
-                + ", because this one did not answer in time. Nothing is lost. Point the clients at that gateway.");
+    private ServedElsewhereException replacedBy(ClaimHolder holder) {
+        return new ServedElsewhereException(
+                "The gateway at " + holder.socket() + " has taken over " + app.name()
+                        + ", because this one did not answer in time. Nothing is lost."
+                        + (peers.contains(holder.address()) ? "" : " Point the clients at that gateway."),
+                peers.contains(holder.address()));
     }
 }

@@ -1,8 +1,12 @@
 package org.tallystick.gateway.groups;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +21,42 @@ final class AwaitedConsumers {
         }
     }
 
-    private final Map<Long, Awaited> byId = new LinkedHashMap<>();
+    /** A little over the 3 s between two heartbeats that every client has by default. */
+    private static final long MAX_HOLD_MILLIS = 3500;
 
-    void add(ConsumerTrace trace, long nowMillis) {
-        byId.put(trace.id(), new Awaited(trace, nowMillis, nowMillis));
+    private final Map<Long, Awaited> byId = new LinkedHashMap<>();
+    private final Set<Long> held = new HashSet<>();
+    private final CompletableFuture<Errors> toldToJoin = new CompletableFuture<>();
+    private long holdUntilMillis = Long.MAX_VALUE;
+
+    /** @param lastHeardAtMillis the latest time at which the last gateway can have answered its heartbeat */
+    void add(ConsumerTrace trace, long lastHeardAtMillis) {
+        byId.put(trace.id(), new Awaited(trace, lastHeardAtMillis, lastHeardAtMillis));
+    }
+
+    /**
+     * A consumer stops reading when it is told to join, and then waits for the others. So the answers are held until all have sent a
+     * heartbeat, and all join at once.
+     */
+    CompletableFuture<Errors> holdHeartbeat(String id, long nowMillis) {
+        held.add(ConsumerTrace.hashOf(id));
+        holdUntilMillis = Math.min(holdUntilMillis, nowMillis + Math.min(MAX_HOLD_MILLIS, shortestSessionMillis() / 3));
+        releaseIfDue(nowMillis);
+        return toldToJoin.copy();
+    }
+
+    private long shortestSessionMillis() {
+        return traces().mapToLong(ConsumerTrace::sessionMillis).min().orElse(0);
+    }
+
+    private void releaseIfDue(long nowMillis) {
+        if (nowMillis >= holdUntilMillis || held.containsAll(byId.keySet())) {
+            releaseHeartbeats(Errors.REBALANCE_IN_PROGRESS);
+        }
+    }
+
+    void releaseHeartbeats(Errors outcome) {
+        toldToJoin.complete(outcome);
     }
 
     boolean isEmpty() {
@@ -36,7 +72,9 @@ final class AwaitedConsumers {
     }
 
     void onHeard(String id, long nowMillis) {
-        byId.computeIfPresent(ConsumerTrace.hashOf(id), (_, was) -> new Awaited(was.trace, was.sinceMillis, nowMillis));
+        byId.computeIfPresent(
+                ConsumerTrace.hashOf(id),
+                (_, was) -> new Awaited(was.trace, was.sinceMillis, Math.max(was.heardAtMillis, nowMillis)));
     }
 
     /** A static member that has restarted has only its instance ID. Returns whether it was awaited. */
@@ -50,5 +88,6 @@ final class AwaitedConsumers {
 
     void onTime(long nowMillis) {
         byId.values().removeIf(awaited -> awaited.hasTimedOut(nowMillis));
+        releaseIfDue(nowMillis);
     }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -270,6 +271,13 @@ final class ConsumerGroup {
                             nowMillis));
         }
         return answer;
+    }
+
+    CompletableFuture<Errors> heartbeat(HeartbeatRequestData beat, long nowMillis) {
+        Errors outcome = heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), nowMillis);
+        return awaited.contains(beat.memberId())
+                ? awaited.holdHeartbeat(beat.memberId(), nowMillis)
+                : CompletableFuture.completedFuture(outcome);
     }
 
     Errors heartbeat(String id, @Nullable String instanceId, int claimedGeneration, long nowMillis) {

@@ -104,10 +104,15 @@ public final class GroupCoordinator {
     /** Call it on its thread, once the claim is lost. */
     public void close() {
         ticks.cancel(false);
+        awaited.values().forEach(consumers -> consumers.releaseHeartbeats(Errors.NOT_COORDINATOR));
         groups.values().forEach(group -> group.dissolve(now()));
     }
 
-    private static long now() {
+    /** See {@link OffsetStore#lags}. Empty unless this gateway serves the app. */
+public CompletableFuture<Map<String, Long>> lags() {
+return claim.isValid() ? CompletableFuture.completedFuture(MAX_GROUPS).thenComposeAsync(offsetStore::lags, thread) : CompletableFuture.completedFuture(Map.of()); }
+
+private static long now() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
@@ -135,7 +140,7 @@ public final class GroupCoordinator {
                     in.remaining() >= ConsumerTrace.BYTES; ) {
                 ConsumerTrace trace = ConsumerTrace.read(in);
                 awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
-                        .add(trace, now());
+                        .add(trace, now() + claim.overlap().toMillis());
             }
         }
     }
@@ -152,7 +157,8 @@ public final class GroupCoordinator {
     }
 
     private <T> CompletableFuture<T> onceStored(T answer) {
-        return OffsetStore.forConsumers(storeConsumers()).thenApply(_ -> answer);
+        return OffsetStore.forConsumers(storeConsumers().thenCompose(_ -> claim.confirmed()))
+                .thenApply(_ -> answer);
     }
 
     /**
@@ -160,8 +166,16 @@ public final class GroupCoordinator {
      * runs in two places.
      */
     public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
+        if (claim.standsBy()) {
+            // An admin client asks every broker for its groups.
+            return request.data() instanceof ListGroupsRequestData
+                    ? CompletableFuture.completedFuture(new ListGroupsResponseData())
+                    : CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+        }
+        boolean isHeartbeat = request.data() instanceof HeartbeatRequestData;
         CompletableFuture<Offsets> ready = OffsetStore.forConsumers(Futures.attempt(() -> offsetsIn(request))
-                .thenCompose(offsets -> claim.confirmed().thenApply(_ -> offsets)));
+                .thenCompose(offsets ->
+                        (isHeartbeat ? claim.confirmedLately() : claim.confirmed()).thenApply(_ -> offsets)));
         return order.then(() -> ready.thenApplyAsync(offsets -> route(request, caller, offsets), thread))
                 .thenCompose(answer -> answer.thenApply(ApiMessage.class::cast));
     }
@@ -209,10 +223,9 @@ public final class GroupCoordinator {
             case SyncGroupRequestData sync ->
                 group(sync.groupId()).sync(sync, now()).thenComposeAsync(this::onceStored, thread);
             case HeartbeatRequestData beat ->
-                CompletableFuture.completedFuture(new HeartbeatResponseData()
-                        .setErrorCode(group(beat.groupId())
-                                .heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), now())
-                                .code()));
+                group(beat.groupId())
+                        .heartbeat(beat, now())
+                        .thenApply(outcome -> new HeartbeatResponseData().setErrorCode(outcome.code()));
             case LeaveGroupRequestData _ -> onceStored(leave((LeaveGroupRequest) request));
             case OffsetCommitRequestData commit -> commit(commit, caller, offsets);
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.groups;
 
+import org.tallystick.gateway.fetch.ReceiptTopics;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +119,21 @@ final class OffsetStore {
                 .thenApply(each -> each.stream().flatMap(Set::stream).toList()));
     }
 
-    private TableWriter tableOf(String group) {
+    /** By group, how many records lie beyond its committed offsets. A partition that cannot be read now does not count. */
+CompletableFuture<Map<String, Long>> lags(int mostGroups) {
+var ends = new HashMap<TopicPartition, CompletableFuture<Long>>();
+return names().thenComposeAsync(names -> Futures.forEach(names.stream().sorted().limit(mostGroups).toList(),
+name -> tableOf(name).read().thenComposeAsync(table -> lagOf(table.get(name), ends), thread).thenApply(lag -> Map.entry(name, lag))), thread)
+.thenApply(lags -> lags.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))); }
+
+private CompletableFuture<Long> lagOf(Bookmarks committed, Map<TopicPartition, CompletableFuture<Long>> ends) {
+return Futures.forEach(committed.byPartition().entrySet(), one -> ends.computeIfAbsent(one.getKey(), this::endOf).thenApply(end -> Math.max(0, end - one.getValue().nextOffset())))
+.thenApply(lags -> lags.stream().mapToLong(Long::longValue).sum()); }
+
+private CompletableFuture<Long> endOf(TopicPartition asked) {
+return app.client().spanOfOffsets(new TopicPartition(ReceiptTopics.topicBehind(asked.topic()), asked.partition())).thenApply(span -> span.end().nextOffset()).exceptionally(_ -> 0L); }
+
+private TableWriter tableOf(String group) {
         return tables.get(GroupTable.indexOf(group));
     }
 

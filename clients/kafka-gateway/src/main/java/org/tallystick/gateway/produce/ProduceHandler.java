@@ -36,6 +36,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.Inflow;
@@ -101,6 +102,23 @@ public final class ProduceHandler {
                 ? CompletableFuture.completedFuture(response.setErrorCode(KafkaErrors.codeOf(noTransactions())))
                 : claim.newProducerId()
                         .thenApply(id -> response.setProducerId(id).setProducerEpoch((short) 0));
+    }
+
+    /** Clients ask any broker for an ID. No error sends them to another, but a closed connection does. */
+    public CompletableFuture<InitProducerIdResponseData> newProducerIdForTheHolder(
+            InitProducerIdRequest request, ConnectionHandle connection) {
+        if (request.data().transactionalId() != null) {
+            return newProducerId(request);
+        }
+        return claim.newProducerIdForTheHolder(producerIdle).thenApply(id -> {
+            if (id.isEmpty()) {
+                connection.close().run();
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+            }
+            return new InitProducerIdResponseData()
+                    .setProducerId(id.getAsLong())
+                    .setProducerEpoch((short) 0);
+        });
     }
 
     /** One connection's produce requests. Its thread calls it. */

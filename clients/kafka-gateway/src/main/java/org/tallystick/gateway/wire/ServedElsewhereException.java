@@ -4,7 +4,19 @@ package org.tallystick.gateway.wire;
 public final class ServedElsewhereException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final boolean isByAPeer;
+
     public ServedElsewhereException(String message) {
+        this(message, false);
+    }
+
+    public ServedElsewhereException(String message, boolean isByAPeer) {
         super(message);
+        this.isByAPeer = isByAPeer;
+    }
+
+    /** Whether the other is of this gateway's cluster. This one then stands by, and sends the app's clients there. */
+    public boolean isByAPeer() {
+        return isByAPeer;
     }
 }

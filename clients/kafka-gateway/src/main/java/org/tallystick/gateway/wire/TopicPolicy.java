@@ -34,7 +34,8 @@ public record TopicPolicy(
         return !topic.isCommon()
                 || topic.owner().equals(member)
                 || commonTopics.contains(topic.name())
-                || commonTopics.contains(ALL);
+                // Its apps count on secrecy, and whoever owns a topic reads it.
+|| (commonTopics.contains(ALL) && !encrypts);
     }
 
     public @Nullable AppSet publishersFor(String user) {

@@ -2,6 +2,8 @@ package org.tallystick.gateway.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,26 @@ class AwaitedConsumersTest {
         assertThat(group.objectionToCommit(reset, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
         awaited.onTime(11);
         assertThat(group.objectionToCommit(reset, 11)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void consumersAreToldToJoinTogetherUnlessOneStaysAwayForAThirdOfASession() {
+        var pair = new AwaitedConsumers();
+        var withOneDead = new AwaitedConsumers();
+        for (String id : List.of("one", "two")) {
+            var trace = new ConsumerTrace(1, ConsumerTrace.hashOf(id), 0, 6000, 60_000);
+            pair.add(trace, 0);
+            withOneDead.add(trace, 0);
+        }
+
+        CompletableFuture<Errors> first = pair.holdHeartbeat("one", 100);
+        CompletableFuture<Errors> lonely = withOneDead.holdHeartbeat("one", 100);
+        withOneDead.onTime(2099);
+        assertThat(List.of(first, lonely)).noneMatch(CompletableFuture::isDone);
+
+        withOneDead.onTime(2100);
+        assertThat(List.of(pair.holdHeartbeat("two", 900), first, lonely))
+                .allMatch(answer -> answer.getNow(Errors.NONE) == Errors.REBALANCE_IN_PROGRESS);
     }
 
     @Test

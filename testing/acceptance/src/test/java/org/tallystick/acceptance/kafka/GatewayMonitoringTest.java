@@ -1,5 +1,8 @@
 package org.tallystick.acceptance.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -52,7 +55,18 @@ class GatewayMonitoringTest {
         }
     }
 
-    private HttpResponse<String> get(String path) {
+    @Test
+void itsMetricsShowEachGroupsLag(@TempDir Path folder) {
+try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
+var _ = gatewayRig.startGateway(port, gatewayRig.newProfile(0, "desk"), "--http", http).awaitOutput("Metrics and health are at");
+var consumer = gatewayRig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing")) {
+var partition = new TopicPartition(gatewayRig.topic(1), 0);
+gatewayRig.produce(partition.topic(), 0, 10);
+consumer.commitSync(Map.of(partition, new OffsetAndMetadata(3)));
+
+assertThat(get("/metrics").body().lines()).contains("tallystick_gateway_lag_records{app=\"customs/desk\",group=\"billing\"} 7.0"); } }
+
+private HttpResponse<String> get(String path) {
         try (var client =
                 HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
             return client.sendAsync(

@@ -208,7 +208,7 @@ class SecondGatewayTest {
         return RawKafkaClient.records(Compression.NONE, 1, 0, sequence, "message " + sequence);
     }
 
-    private static String outcomeOrHangUp(RawKafkaClient client) {
+    static String outcomeOrHangUp(RawKafkaClient client) {
         try {
             return client.receiveOutcome();
         } catch (IOException e) {

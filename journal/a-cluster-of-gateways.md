@@ -1,0 +1,35 @@
+# A cluster of gateways
+
+**Problem.** A second gateway for an app exited, and a supervisor had to keep restarting it. With default Java clients a killed gateway then cost 11.8 s, and a frozen one 62.6 s.
+Five of those seconds were the wait for the holder's claim to run out. The rest was the standby's start, and clients that knew of no other broker.
+
+| Option | Why not |
+|---|---|
+| Divide an app's partitions and groups among the gateways. | A producer's runs, kafkajs's marks and the list of consumers are one log for each app. And kafkajs doubles records when it sees two brokers. |
+| Shorten the claim: look five times a second, and wait one. | Every app would ask seven members five times as often, and a slow exchange would stop all groups. |
+| Standbys list themselves in the claim. | A dead one would stay among the brokers for minutes, and an admin client asks every broker. |
+| **The operator lists the gateways. They probe each other, and the claim stays the only truth.** | Chosen. |
+
+**The claim need not run out.** The first guess was that it must. But what producers log never depended on the timings, and a group's list of consumers is written before anybody gets a partition.
+Four answers did depend on them: that a batch is out of order, a table's takeover, a group's assignment, and offsets. In a cluster these wait for a look that began after the request, which costs one round trip.
+Heartbeats do not, so the successor waits 4 s longer before it gives up on a consumer. A gateway whose port is closed is therefore replaced at once, and a silent one after a question that waits 1.5 s.
+
+**The probe** connects, shuts its side, and waits for the other to close. The kernel accepts for a frozen process, but does not close. It needs no TLS, login or new message.
+
+**Consumers join together.** Each hears of the new coordinator's rebalance at its own heartbeat, up to 3 s apart, and stops reading from then on. So the answers are held until all have asked. That gain was not measured by itself.
+
+**A standby refuses a batch and then hangs up.** If the claim came to it between two batches, the second would otherwise overtake the first.
+
+## Measured
+
+`GatewayClusterTest` prints these. It has one Java producer at about 1,000 records a second and two consumers in a group, on shared and busy cores. Each figure is the worst record of one run.
+
+| Fault | To the acknowledgement | To the delivery |
+|---|---|---|
+| None, from a cold start | 0.43 s | 0.44 s |
+| The holder is killed | 0.74 s | 0.75 s |
+| Its successor is killed | 0.63 s | 0.63 s |
+| The holder is stopped with SIGTERM | 0.04 s | 1.19 s |
+| The holder is frozen, and the clients' requests time out after 4 s | 4.31 s | 4.30 s |
+
+After a kill, one record of librdkafka took 0.37 and 0.64 s to be logged, and one of kafkajs 0.97 and 1.00 s.
