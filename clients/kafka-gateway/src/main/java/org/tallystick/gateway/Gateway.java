@@ -1,10 +1,9 @@
 package org.tallystick.gateway;
 
-import org.tallystick.gateway.wire.Futures;
-import java.time.Duration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +22,7 @@ import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ConnectionHandle;
+import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -48,11 +48,11 @@ public final class Gateway implements AutoCloseable {
     private static final long STUCK_SECONDS = 5;
 
     /** Each partition's end takes a question to a quorum. */
-private static final Duration LAGS_LAST = Duration.ofSeconds(10);
+    private static final Duration LAGS_LAST = Duration.ofSeconds(10);
 
-private static final long LAGS_WAIT_SECONDS = 2;
+    private static final long LAGS_WAIT_SECONDS = 2;
 
-private final GatewayOptions options;
+    private final GatewayOptions options;
     private final KafkaListener listener;
     private final ClientRuntime runtime;
     private final PeerGateways peers;
@@ -63,7 +63,7 @@ private final GatewayOptions options;
 
     private long lagsAtNanos = System.nanoTime() - LAGS_LAST.toNanos();
 
-/** Returns once it listens. It connects to the exchange when a Kafka client first needs that. */
+    /** Returns once it listens. It connects to the exchange when a Kafka client first needs that. */
     public Gateway(GatewayOptions options) throws IOException {
         this(options, false);
     }
@@ -118,13 +118,22 @@ private final GatewayOptions options;
 
     /** In Prometheus's text format. It may wait for two seconds. */
     public synchronized String metrics() {
-if (System.nanoTime() - lagsAtNanos > LAGS_LAST.toNanos()) {
-lagsAtNanos = System.nanoTime();
-var byApp = new ConcurrentHashMap<String, Map<String, Long>>();
-Futures.forEach(apps.values(), shared -> shared.coordinator().lags().thenApply(lags -> byApp.merge(shared.app().name(), lags, (one, other) -> one.isEmpty() ? other : one)))
-.orTimeout(LAGS_WAIT_SECONDS, TimeUnit.SECONDS).handle((_, _) -> true).join();
-meters.setLags(byApp); }
-return meters.scrape(); }
+        if (System.nanoTime() - lagsAtNanos > LAGS_LAST.toNanos()) {
+            lagsAtNanos = System.nanoTime();
+            var byApp = new ConcurrentHashMap<String, Map<String, Long>>();
+            Futures.forEach(
+                            apps.values(),
+                            shared -> shared.coordinator()
+                                    .lags()
+                                    .thenApply(lags -> byApp.merge(
+                                            shared.app().name(), lags, (one, other) -> one.isEmpty() ? other : one)))
+                    .orTimeout(LAGS_WAIT_SECONDS, TimeUnit.SECONDS)
+                    .handle((_, _) -> true)
+                    .join();
+            meters.setLags(byApp);
+        }
+        return meters.scrape();
+    }
 
     /** Empty unless a restart would help. It may wait for some seconds. */
     public Optional<String> whyUnhealthy() {

@@ -1,15 +1,15 @@
 package org.tallystick.gateway;
 
-import java.util.ArrayList;
-import java.util.Map;
-import io.micrometer.core.instrument.Tags;
-import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +30,9 @@ final class GatewayMeters {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final AtomicInteger connections = new AtomicInteger();
-private final MultiGauge lag = MultiGauge.builder(PREFIX + "lag.records").description("Records beyond a group's committed offsets.").register(registry);
+    private final MultiGauge lag = MultiGauge.builder(PREFIX + "lag.records")
+            .description("Records beyond a group's committed offsets.")
+            .register(registry);
 
     GatewayMeters(Supplier<Number> freeMemoryBytes) {
         Gauge.builder(PREFIX + "connections", connections::get)
@@ -91,12 +93,14 @@ private final MultiGauge lag = MultiGauge.builder(PREFIX + "lag.records").descri
     }
 
     /** @param byApp and then by group */
-void setLags(Map<String, Map<String, Long>> byApp) {
-var rows = new ArrayList<MultiGauge.Row<?>>();
-byApp.forEach((app, groups) -> groups.forEach((group, records) -> rows.add(MultiGauge.Row.of(Tags.of("app", app, "group", group), records))));
-lag.register(rows, true); }
+    void setLags(Map<String, Map<String, Long>> byApp) {
+        var rows = new ArrayList<MultiGauge.Row<?>>();
+        byApp.forEach((app, groups) -> groups.forEach(
+                (group, records) -> rows.add(MultiGauge.Row.of(Tags.of("app", app, "group", group), records))));
+        lag.register(rows, true);
+    }
 
-String scrape() {
+    String scrape() {
         return registry.scrape();
     }
 }

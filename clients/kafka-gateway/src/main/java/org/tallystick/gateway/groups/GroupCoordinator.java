@@ -109,10 +109,13 @@ public final class GroupCoordinator {
     }
 
     /** See {@link OffsetStore#lags}. Empty unless this gateway serves the app. */
-public CompletableFuture<Map<String, Long>> lags() {
-return claim.isValid() ? CompletableFuture.completedFuture(MAX_GROUPS).thenComposeAsync(offsetStore::lags, thread) : CompletableFuture.completedFuture(Map.of()); }
+    public CompletableFuture<Map<String, Long>> lags() {
+        return claim.isValid()
+                ? CompletableFuture.completedFuture(MAX_GROUPS).thenComposeAsync(offsetStore::lags, thread)
+                : CompletableFuture.completedFuture(Map.of());
+    }
 
-private static long now() {
+    private static long now() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 

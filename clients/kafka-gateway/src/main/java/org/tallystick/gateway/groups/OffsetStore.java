@@ -1,7 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.gateway.fetch.ReceiptTopics;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -27,6 +26,7 @@ import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -120,20 +120,36 @@ final class OffsetStore {
     }
 
     /** By group, how many records lie beyond its committed offsets. A partition that cannot be read now does not count. */
-CompletableFuture<Map<String, Long>> lags(int mostGroups) {
-var ends = new HashMap<TopicPartition, CompletableFuture<Long>>();
-return names().thenComposeAsync(names -> Futures.forEach(names.stream().sorted().limit(mostGroups).toList(),
-name -> tableOf(name).read().thenComposeAsync(table -> lagOf(table.get(name), ends), thread).thenApply(lag -> Map.entry(name, lag))), thread)
-.thenApply(lags -> lags.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))); }
+    CompletableFuture<Map<String, Long>> lags(int mostGroups) {
+        var ends = new HashMap<TopicPartition, CompletableFuture<Long>>();
+        return names().thenComposeAsync(
+                        names -> Futures.forEach(
+                                names.stream().sorted().limit(mostGroups).toList(),
+                                name -> tableOf(name)
+                                        .read()
+                                        .thenComposeAsync(table -> lagOf(table.get(name), ends), thread)
+                                        .thenApply(lag -> Map.entry(name, lag))),
+                        thread)
+                .thenApply(lags -> lags.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
 
-private CompletableFuture<Long> lagOf(Bookmarks committed, Map<TopicPartition, CompletableFuture<Long>> ends) {
-return Futures.forEach(committed.byPartition().entrySet(), one -> ends.computeIfAbsent(one.getKey(), this::endOf).thenApply(end -> Math.max(0, end - one.getValue().nextOffset())))
-.thenApply(lags -> lags.stream().mapToLong(Long::longValue).sum()); }
+    private CompletableFuture<Long> lagOf(Bookmarks committed, Map<TopicPartition, CompletableFuture<Long>> ends) {
+        return Futures.forEach(
+                        committed.byPartition().entrySet(),
+                        one -> ends.computeIfAbsent(one.getKey(), this::endOf)
+                                .thenApply(
+                                        end -> Math.max(0, end - one.getValue().nextOffset())))
+                .thenApply(lags -> lags.stream().mapToLong(Long::longValue).sum());
+    }
 
-private CompletableFuture<Long> endOf(TopicPartition asked) {
-return app.client().spanOfOffsets(new TopicPartition(ReceiptTopics.topicBehind(asked.topic()), asked.partition())).thenApply(span -> span.end().nextOffset()).exceptionally(_ -> 0L); }
+    private CompletableFuture<Long> endOf(TopicPartition asked) {
+        return app.client()
+                .spanOfOffsets(new TopicPartition(ReceiptTopics.topicBehind(asked.topic()), asked.partition()))
+                .thenApply(span -> span.end().nextOffset())
+                .exceptionally(_ -> 0L);
+    }
 
-private TableWriter tableOf(String group) {
+    private TableWriter tableOf(String group) {
         return tables.get(GroupTable.indexOf(group));
     }
 

@@ -35,7 +35,7 @@ public record TopicPolicy(
                 || topic.owner().equals(member)
                 || commonTopics.contains(topic.name())
                 // Its apps count on secrecy, and whoever owns a topic reads it.
-|| (commonTopics.contains(ALL) && !encrypts);
+                || (commonTopics.contains(ALL) && !encrypts);
     }
 
     public @Nullable AppSet publishersFor(String user) {

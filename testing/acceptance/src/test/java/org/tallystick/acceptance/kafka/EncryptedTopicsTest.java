@@ -162,8 +162,12 @@ class EncryptedTopicsTest {
             assertThat(GatewayRig.poll(consumer, 2))
                     .map(record -> record.key() + "=" + record.value())
                     .containsExactly("key " + SECRET + "=" + SECRET, "null=next");
-try (TallyClient rival = TallyClient.connect(files.issue(5, "squatter"), OPTIONS)) { rival.createTopic("squatted", 1, Access.OPEN).join(); }
-assertThatThrownBy(() -> producer.send(new ProducerRecord<>("squatted", SECRET)).get()).hasMessageContaining("TopicAuthorizationException");
+            try (TallyClient rival = TallyClient.connect(files.issue(5, "squatter"), OPTIONS)) {
+                rival.createTopic("squatted", 1, Access.OPEN).join();
+            }
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("squatted", SECRET))
+                            .get())
+                    .hasMessageContaining("TopicAuthorizationException");
             assertThat(disksWith(SECRET)).isZero();
         }
     }

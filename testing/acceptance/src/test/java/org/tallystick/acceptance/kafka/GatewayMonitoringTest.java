@@ -1,8 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -10,6 +7,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,17 +56,22 @@ class GatewayMonitoringTest {
     }
 
     @Test
-void itsMetricsShowEachGroupsLag(@TempDir Path folder) {
-try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
-var _ = gatewayRig.startGateway(port, gatewayRig.newProfile(0, "desk"), "--http", http).awaitOutput("Metrics and health are at");
-var consumer = gatewayRig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing")) {
-var partition = new TopicPartition(gatewayRig.topic(1), 0);
-gatewayRig.produce(partition.topic(), 0, 10);
-consumer.commitSync(Map.of(partition, new OffsetAndMetadata(3)));
+    void itsMetricsShowEachGroupsLag(@TempDir Path folder) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
+                var _ = gatewayRig
+                        .startGateway(port, gatewayRig.newProfile(0, "desk"), "--http", http)
+                        .awaitOutput("Metrics and health are at");
+                var consumer = gatewayRig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing")) {
+            var partition = new TopicPartition(gatewayRig.topic(1), 0);
+            gatewayRig.produce(partition.topic(), 0, 10);
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(3)));
 
-assertThat(get("/metrics").body().lines()).contains("tallystick_gateway_lag_records{app=\"customs/desk\",group=\"billing\"} 7.0"); } }
+            assertThat(get("/metrics").body().lines())
+                    .contains("tallystick_gateway_lag_records{app=\"customs/desk\",group=\"billing\"} 7.0");
+        }
+    }
 
-private HttpResponse<String> get(String path) {
+    private HttpResponse<String> get(String path) {
         try (var client =
                 HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
             return client.sendAsync(
