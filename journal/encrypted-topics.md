@@ -66,3 +66,17 @@ They now go by its name and owner too. And `open` took receipts under retired ke
 `--secrets` adds an encrypted topic whose owner keeps changing its readers, and one in four mixed seeds draws it. Its audit opens every record from the owner's authority key alone, by the reference and without any grant.
 Tink's HPKE cannot be seeded, so the simulator wraps keys with Bouncy Castle's, which also shows that both speak RFC 9180. For the same reason a grant's earlier keys went from AES-GCM to AES-SIV.
 The first 42 seeds, 30 of them mixed, found nothing. A run in which a recovery loses decisions ends there, so `EncryptionThroughOutagesTest` has that case on real processes.
+
+## What it costs
+
+`./tally bench` with peak.yaml cut to 40 s, `--scale 0.04 --client-scale 0.05 --share-verification`, on 12 cores that nodes and clients shared. One run each.
+
+| Version | | p99, ms | Brokers' CPU, s | Clients' CPU, µs a message | Clients' allocation, KB a message |
+|---|---|---|---|---|---|
+| First | plain | 106 | 180 | 222 | 49 |
+| | encrypted | 113 | 176 | 248 | 92 |
+| Without copies, and with a kept `Cipher` | plain | 177 | 185 | 213 | 44 |
+| | encrypted | 157 | 187 | 243 | 68 |
+
+The delay and the brokers' CPU are within the noise. The clients' CPU rises by 12 to 14%, where a tenth was the aim.
+The guess that the copies were the cost was wrong: halving the extra allocation gained nothing that these runs can show. In a warm loop a message and its four deliveries take about 9 µs, against 30 here.

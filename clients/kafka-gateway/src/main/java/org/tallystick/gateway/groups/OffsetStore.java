@@ -3,6 +3,7 @@ package org.tallystick.gateway.groups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -144,7 +145,8 @@ final class OffsetStore {
 
     private CompletableFuture<Long> endOf(TopicPartition asked) {
         return app.client()
-                .spanOfOffsets(new TopicPartition(ReceiptTopics.topicBehind(asked.topic()), asked.partition()))
+                .spanOfOffsets(new TopicPartition(
+                        Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())), asked.partition()))
                 .thenApply(span -> span.end().nextOffset())
                 .exceptionally(_ -> 0L);
     }
