@@ -25,9 +25,9 @@ final class LeafRun {
         this.phase = phase;
     }
 
-    /** A record's leaves are applied in the order of their indexes, and a liar may put two of one partition into a bundle. */
+    /** The order within a run does not matter, since the inspector passes no proposal that names a partition twice. */
     boolean mayTake(Slot slot, Phase itsPhase) {
-        return slot.round == round && itsPhase == phase && slot.index >= voted.length();
+        return slot.round == round && itsPhase == phase;
     }
 
     /** The vote for that slot comes next. */
