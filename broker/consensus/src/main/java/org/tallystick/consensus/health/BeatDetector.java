@@ -52,8 +52,10 @@ final class BeatDetector {
         for (Peer peer : usual.others()) {
             peer.gaps.age(elapsedMicros);
             long overdueMicros = overdueMicros(peer, quorumHeardAt);
-            // Only a gap that has ended counts, or two frozen members would lend any third one's last pause their weight.
-            peer.gaps.add(overdueMicros < peer.overdueMicros ? Math.min(peer.overdueMicros, Timings.MAX_DISTANCE_MICROS) : 0);
+            // Only a gap that has ended counts, or two frozen members would lend any third one's last pause their
+            // weight.
+            peer.gaps.add(
+                    overdueMicros < peer.overdueMicros ? Math.min(peer.overdueMicros, Timings.MAX_DISTANCE_MICROS) : 0);
             peer.overdueMicros = overdueMicros;
         }
         // Where more than f peers have lately paused, or are short of CPU or disk, no other leader would do better.
