@@ -85,7 +85,6 @@ class RecoveryTest extends SevenMemberStory {
     @Test
     void emptyNodesAskForHundredsOfUncertifiedBasesAtOnce() throws Exception {
         Topic wide = topicOf("wide", 500);
-        exchange.awaitPlacements();
         // Every PREPARE leaves before the first COMMIT, so that none is lost in an envelope with one.
         Runnable hurry =
                 exchange.network().delay(SECOND / 5, (_, _, message) -> VoteFilter.carries(message, Phase.PREPARE));

@@ -61,6 +61,8 @@ abstract class SevenMemberStory {
         var created = new ArrayList<Topic>();
         exchange.createTopic(name, partitions, retention, CUSTOMS, created::add);
         exchange.runUntil(() -> !created.isEmpty());
+        // Its partitions exist only once the next checkpoint has placed them.
+        exchange.runUntil(() -> exchange.context().checker().placedTopic(name).isPresent());
         exchange.runUntilCaughtUp(exchange.machines());
         return created.getFirst();
     }
