@@ -50,6 +50,9 @@ public final class Link implements Network.Receiver {
     /** How many more bytes the node may deliver, as far as the client has seen. */
     private long creditBytes;
 
+    /** When the member last said that it missed one which then answered. */
+    long misledAtMicros = Long.MIN_VALUE / 2;
+
     /** Ranges delivered since the credit ran out. */
     private int overdrafts;
 
@@ -229,6 +232,12 @@ public final class Link implements Network.Receiver {
             send(new ToNode.Ping(0));
             check.setIn(TIMEOUT_MICROS);
         }
+    }
+
+    /** Like {@link #ping}, but also shortens the wait for one that is unanswered. */
+    void hurry(long allowedMicros) {
+        ping(allowedMicros);
+        pongDueMicros = Math.min(pongDueMicros, scheduler.now() + allowedMicros);
     }
 
     /** {@link Scheduler#NEVER} unless a ping is unanswered. */

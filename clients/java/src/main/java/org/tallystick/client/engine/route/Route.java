@@ -1,6 +1,8 @@
 package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.MISSED_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
@@ -428,14 +430,24 @@ public final class Route {
         if (doubted == null || doubted.member != member || !standbys.links().contains(standby) || isLineBusy(doubted)) {
             return false;
         }
-        doubted.ping(delay.pongMicros());
+        // A node that has stopped reading this client still sends a pong in each usual wait, so the silence must last
+        // that long.
+        long shortMicros = Math.max(
+                MISSED_MICROS + delay.ownDelayMicros(), doubted.heardAtMicros() + delay.pongMicros() - scheduler.now());
+        // Otherwise a liar could try every second for a moment in which the member is slow.
+        boolean isCredible = scheduler.now() - standby.misledAtMicros > MEMORY_MICROS && delay.isCalm();
+        doubted.hurry(isCredible ? shortMicros : delay.pongMicros());
         long dueMicros = doubted.pongDueMicros();
         scheduler.alarm(() -> leaveIfStillSilent(doubted, dueMicros, standby)).setIn(0);
         return true;
     }
 
     private void leaveIfStillSilent(Link doubted, long dueMicros, Link standby) {
-        if (!uses(doubted) || doubted.pongDueMicros() != dueMicros || doubted.isReceiving()) {
+        if (!uses(doubted) || doubted.isReceiving()) {
+            return;
+        }
+        if (doubted.pongDueMicros() > dueMicros) {
+            standby.misledAtMicros = scheduler.now();
             return;
         }
         long leftMicros = untilSilentMicros(doubted) + 2 * doubted.roundTripMicros();

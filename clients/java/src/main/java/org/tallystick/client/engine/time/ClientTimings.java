@@ -14,6 +14,9 @@ public final class ClientTimings {
     /** A timer that rings later than this shows that the client's own process was paused, or is short of CPU. */
     public static final long OWN_PAUSE_MICROS = 20 * MILLIS;
 
+    /** The wait for a pong once a standby has said that it misses the member, and that has been silent here too. */
+    public static final long MISSED_MICROS = 25 * MILLIS;
+
     /** The least silence before a ping, and the least wait for its pong. It outlasts a pause of a node's collector. */
     public static final long QUIET_MICROS = 100 * MILLIS;
 

@@ -54,11 +54,34 @@ class HeldStandbysTest {
     void anIdleClientLeavesAFrozenHomeWithoutAHandshakeThoughAStandbyIsFrozenToo(int frozen) {
         standbys().get(frozen).isFrozen = true;
         freezeHome();
-        exchange.runFor(110);
+        exchange.runFor(30);
 
         assertThat(app.reasons()).containsExactly("0 FROZEN");
         assertThat(publish()).isLessThan(5);
         assertThat(exchange.connectionsAccepted()).isEqualTo(3);
+    }
+
+    @Test
+    void aHomeThatWasJustHeardIsLeftOnlyAfterTheUsualSilence() {
+        publish();
+
+        freezeHome();
+
+        assertThat(exchange.runUntil(() -> app.member != HOME)).isBetween(100L, 105L);
+    }
+
+    @Test
+    void aStandbyWhoseNoticeWasFalseCannotTakeTheClientInAShortPause() {
+        standbys().get(0).misses(HOME);
+        exchange.runFor(2_000);
+
+        exchange.home().isFrozen = true;
+        standbys().get(0).misses(HOME);
+        exchange.runFor(90);
+        exchange.home().thaws();
+        exchange.runFor(1_000);
+
+        assertThat(app.changes).isEmpty();
     }
 
     @Test
