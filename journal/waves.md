@@ -3,22 +3,47 @@
 **Problem.** A node spends about one core whatever its load. It syncs, signs and sends an envelope up to 333 times a second, each round of votes crosses four threads,
 and a message waits for a separate pace as a relay, as a proposal and in each round. A prototype on ten crowded cores, at 2,000 to 5,000 messages a second, had saved 30 to 38% of the CPU.
 
-**Outcome.** Nothing here is in the product. Waves, and votes on the replica's thread, were built and lost. [waves.patch](waves.patch) has both, and applies to 574797d9.
-The aim of 0.4 of the CPU and of the p99 at 50,000 messages a second is **missed**: no variant saved over 6% there.
+**Outcome.** Waves are in the product, at the second try. [tuning.md](../docs/reference/tuning.md#waves) has the rules.
 
-## Built, and not yet timed
+## The second try
 
-[routine-checkpoints.patch](routine-checkpoints.patch) has these, and applies to 4ca97be6. They wait for runs on real nodes, since both stories had a worse p99 with them.
+It keeps the first try's way of agreeing on a moment, and differs in five things.
 
-| Change | Gain by itself |
-|---|---|
-| Routine checkpoints go together in a quiet group. | 140 that fall due over three seconds cost a node 232 syncs before, and at most 49 now (`RoutineCheckpointsTest`). A real trickle's CPU was not measured. |
-| In a busy group a few ride with each proposal. | The largest bundle in that test falls from 20 batches to 3 at most. The story `peak` shows no gain: its p99 is 64 ms, against 59. |
-| A lane is sent on the thread that receives it. | Two threads fewer. The stories show no change of CPU. |
+- The interval stretches with the lateness of turns, as the pace did.
+- PREPAREs wait only as long as a wave's proposals have lately been apart, and later votes wait only for the bundles of the last envelope.
+- Votes stay off the replica's thread. One thread sends and receives them, and wakes the replica only for the envelope that completes a quorum. Slices do not wake it between waves.
+- The replica's thread rests a quarter of a millisecond where it rested a whole one, and a certificate ends a client thread's nap.
+- A routine checkpoint lets its partition's slices go first. By the arithmetic, a checkpoint would otherwise cost 4% of the messages a whole interval at the benchmarks' short retention.
 
-The story `spam` [misses its p99](bugs/bug-new-progress-9.md) without these changes and with them: 104 ms where 96 is allowed, and 116 where 100 is.
+These are single runs on an idle machine of 32 cores, against 89820d7aa, with a tenth of the clients and shared checks. Within a run the settings changed every 3 s on all nodes at once, so each row of waves saw the same machine, for four whole seconds.
+A cell has a typical second's p50 and p99 in ms, and a node's cores without its compilers.
 
-## Built, and not kept
+| | `quiet`, on disk | `peak`, 50,000, in memory | `peak-wan`, 25,000 |
+|---|---|---|---|
+| Control | 13.8, 28.5, 1.04 | 60.9, 97.8, 2.59 | 124.9, 144.4, 2.15 |
+| **Waves of 8 ms** | 12.8, 20.2, 0.76 | 37.6, 57.7, 2.32 | 123.4, 144.4, 2.07 |
+| Of 11 ms | | 37.4, 58.9, 2.17 | |
+| Of 6 ms | 11.4, 19.1, 0.93 | 45.7, 70.1, 2.46 | 123.1, 142.3, 2.22 |
+| Of 5 ms | 10.7, 17.5, 1.04 | | |
+| Of 6 ms, with every envelope checked and every input waking the replica | 11.4, 19.3, 1.09 | | |
+| Without routine checkpoints, at 6 ms in `quiet` and 8 in `peak` | 11.7, 21.7, 0.95 | 35.0, 56.2, 2.31 | |
+
+The machine was nearly full in `peak`, so the control's pace had stretched to 7 ms, and the interval had stretched too. In `quiet` at 6 ms, surplus votes took a node's checks from 2,986 a second to 2,101 and the `votes` thread from 0.39 core to 0.31.
+The fewer wake-ups took the replica's thread from 0.26 to 0.20.
+
+**The aims for `quiet` are missed,** which were 0.6 of the median and 0.45 of the CPU. A round of votes costs a node about 1.3 ms of CPU when its threads are cold, and takes 1.25 ms, of which the sync is half. So each millisecond
+taken off the median costs over a tenth of a core. The profile is flat: checking signatures is an eighth of it, and sending, receiving and waking are a fifth.
+
+**Surplus votes.** A count on the `votes` thread alone would be open to liars: they vote first, see to it that their votes are stuck in their own inboxes, and the honest ones are dropped. So the count is only a hint, and the replica decides.
+
+**Not built: COMMITs without a check.** No proof holds a COMMIT, so the link's authentication would do for the vote, which would save four of thirteen checks in a wave. But the envelope's counter must be on the disk before the ATTEST that rests on it,
+and an unchecked one must not replace a checked one. That takes a second slot for each peer in the store, for about 0.03 core.
+
+**A bug that the new timing showed.** A node that catches up goes another lap while its laps get shorter. The second lap had no bound, and with liars hiding batches it took 130 s in `KeptBehindTest`. A lap now ends once it has taken twice as long as the one before.
+
+## The first try, which lost
+
+[waves.patch](waves.patch) has it, and applies to 574797d9.
 
 **Votes on the replica's thread.** The replica runs on the network loop of the vote lanes, and no longer rests between turns.
 
@@ -51,17 +76,10 @@ In the stories, whose nodes have three cores, at 25,000 messages a second:
 | The same, with envelopes checked within their inbox's share | 37, 73 | 0.70 | 1,660 |
 | Waves of 8 ms alone | 35, 66 | 0.50 | 1,322 |
 
-## Wrong guesses
+### Its wrong guesses
 
 - *That waves mean fewer syncs.* Three in 8 ms are 375 a second, and the pace of 3 ms makes 333. Only an interval above 9 ms saves any, and a message waits up to one interval and a quarter for it.
 - *That the interval should follow a wave's length.* A longer interval makes larger waves, which take longer. In the story it ran to its limit with cores to spare.
 - *That a fixed interval would then do.* It collapses when CPU is short, where today's pace stretches to 111 syncs a second.
 - *That the fixed cost decides the peak.* There the CPU hardly moved with the pace. Committing and certifying take 4 to 5 ms each though a sync takes under 1 ms, probably because votes wait behind the replica's long turns.
 - *That the replica's thread has room for the votes.* It is the bottleneck under load, and a spammer's envelopes then take its time too.
-
-**Checking only the envelopes that a quorum needs** was not built. Two checks in six, at 300 envelopes a second and 50 us each, are 0.03 core. An unchecked counter cannot be witnessed, so it would also change how amnesia is found.
-
-## What to try next
-
-First shorten the replica's turns, until a wave at the peak ends within its interval. Then let the interval stretch with the lateness of turns, as `SendInterval` does.
-The 30% in `quiet` came with both changes, and waves of 4 and 6 ms alone saved nothing. So time the votes on the replica's thread by themselves, and move them off it when that thread is over half busy.

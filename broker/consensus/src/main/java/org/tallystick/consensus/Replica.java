@@ -35,10 +35,10 @@ import org.tallystick.consensus.evidence.EvidenceFinder;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.ControlledShutdown;
 import org.tallystick.consensus.health.DiskState;
-import org.tallystick.consensus.health.Evictions;
 import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
+import org.tallystick.consensus.health.JointChanges;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
@@ -56,6 +56,7 @@ import org.tallystick.consensus.health.Shortage;
 import org.tallystick.consensus.health.ShutdownProgress;
 import org.tallystick.consensus.health.Strain;
 import org.tallystick.consensus.health.UsualDelay;
+import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.intake.Backlog;
@@ -120,6 +121,7 @@ public final class Replica {
 
     // Health.
     private final SendInterval sendInterval;
+    private final Waves waves;
     private final DiskState disk;
     private final FlushTimer flushes;
     private final Strain strain;
@@ -132,7 +134,7 @@ public final class Replica {
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
     private final PreferredLeaders preferredLeaders;
-    private final Evictions evictions;
+    private final JointChanges jointChanges;
     private final ControlledShutdown shutdown;
     private final Rejoins rejoins;
 
@@ -189,9 +191,10 @@ public final class Replica {
                 new LostGovernance(seat, partitions.catalog(), core.recovery().governanceLostIn());
 
         sendInterval = new SendInterval(tuning.paceMicros());
+        waves = new Waves(clock, seat.member(), sendInterval::micros);
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
-        flushes = new FlushTimer(clock, core, disk, strain, sendInterval);
+        flushes = new FlushTimer(clock, core, disk, strain, waves);
         var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
@@ -206,7 +209,7 @@ public final class Replica {
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
-        relays = new RelaySender(env, sendInterval, lanes);
+        relays = new RelaySender(env, waves, lanes);
         requests = new Requests(
                 env,
                 partitions,
@@ -224,7 +227,7 @@ public final class Replica {
         checkpointSchedule =
                 new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
-        evictions = new Evictions(env, partitions, peers, pacemaker);
+        jointChanges = new JointChanges(env, core, peers, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
@@ -239,8 +242,7 @@ public final class Replica {
                 checkpointSchedule,
                 requests,
                 pacemaker);
-        proposer =
-                new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval, lanes);
+        proposer = new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, waves, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
@@ -341,6 +343,7 @@ public final class Replica {
             case BadSignature _ -> {}
             case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {
+                proposer.onPeersProposal(sender);
                 catchUp.onProposal(proposal);
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
                 Bundle bundle = proposal.bundle();
@@ -351,7 +354,10 @@ public final class Replica {
                     }
                 }
             }
-            case Envelope envelope -> core.onEnvelope(envelope);
+            case Envelope envelope -> {
+                peers.onEnvelopeHeard();
+                core.onEnvelope(envelope);
+            }
             case Heartbeat heartbeat -> {
                 heartbeats.receive(peer, heartbeat);
                 core.onHeartbeat(sender, heartbeat, inspected.recoverySigners());
@@ -470,6 +476,9 @@ public final class Replica {
         strain.onSynced();
         proposer.onFlushed();
         core.onFlushed(envelopes);
+        if (!envelopes.isEmpty()) {
+            peers.onEnvelopeSent();
+        }
     }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
@@ -491,13 +500,25 @@ public final class Replica {
         long next = Math.min(nextTickAt(), proposer.nextProposalAt());
         next = Math.min(next, relays.sendIfDue());
         next = Math.min(next, flushes.flushIfDue());
+        next = Math.min(next, waves.slicesWaitUntil());
         sendInterval.onTurnEnded(next);
         strain.onTurnEnded(next);
         return next;
     }
 
+    /** True if the next turn is due within one wave's interval, and no slice that arrives meanwhile could go on any sooner. */
+    public boolean isBetweenWaves() {
+        return waves.slicesWaitUntil() != Long.MAX_VALUE;
+    }
+
+    /** See {@link Core#isSettled}. */
+    public boolean isSettled(Statement.Vote vote) {
+        return core.isSettled(vote);
+    }
+
     private long nextTickAt() {
-        return requestTimers.isIdle() && !core.hasUntimedRounds() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
+        boolean isIdle = requestTimers.isIdle() && !core.hasUntimedRounds();
+        return Math.min(isIdle ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS, peers.nextUpdateAt(tickedAt));
     }
 
     private void tick() {
@@ -517,12 +538,13 @@ public final class Replica {
             // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
             partitions.all().forEach(core::abandonProposals);
         }
-        pacemaker.tick(partitions.all());
+        jointChanges.tick();
+        pacemaker.tick();
         requestTimers.tick();
         locks.tick();
         uncertifiedBytes.tick(clock.now);
         if (isHeartbeatDue || heartbeats.hasNews()) {
-            heartbeats.send();
+            heartbeats.send(isHeartbeatDue);
         }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
@@ -546,7 +568,6 @@ public final class Replica {
             summaries.step();
             evidence.step();
             preferredLeaders.step();
-            evictions.step();
             shutdown.step();
         }
     }
@@ -819,6 +840,11 @@ public final class Replica {
         @Override
         public long oldestLiveAsk(Partition partition) {
             return pacemaker.oldestLiveAsk(partition);
+        }
+
+        @Override
+        public boolean mayStartFromHead(Partition partition) {
+            return !pacemaker.isLeftToItsTimer(partition);
         }
 
         @Override

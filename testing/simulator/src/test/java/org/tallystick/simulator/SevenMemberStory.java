@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
@@ -142,5 +143,12 @@ abstract class SevenMemberStory {
 
     final long nowMicros() {
         return exchange.context().world().nowMicros();
+    }
+
+    /** True for what a view starts from, whether the short way or the long. */
+    static boolean startsAView(PeerMessage message) {
+        return message instanceof NewViews
+                || (message instanceof Envelope envelope
+                        && envelope.statements().stream().anyMatch(Statement.LockHeight.class::isInstance));
     }
 }
