@@ -160,11 +160,6 @@ public final class Serving {
         notice(Shard::onRecovery);
     }
 
-    /** The number of the group's last recovery, as clients are told it. */
-    public int recovery() {
-        return shard(0).recovery.enacted().number();
-    }
-
     /** See {@link Effects#standingChanged}. */
     public void standingChanged(Standing changed) {
         standing = changed;

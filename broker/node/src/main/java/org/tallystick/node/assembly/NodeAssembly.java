@@ -154,7 +154,7 @@ public final class NodeAssembly {
     private SignedStanding.Report report(Replica own) {
         return new SignedStanding.Report(
                 own.standing(),
-                serving.recovery(),
+                own.enactedRecovery(),
                 inspector.roster().epoch(),
                 Math.max(0, platform.dateMillis()),
                 settings.seat.ordersGovernance() ? own.heightOwed(Catalog.GOVERNANCE_PARTITION) : Long.MAX_VALUE);

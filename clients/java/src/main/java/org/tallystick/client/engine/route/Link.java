@@ -64,7 +64,7 @@ public final class Link implements Network.Receiver {
     private final Network.Connection connection;
     private final ProofGate gate;
     private final Scheduler.Alarm check;
-    private final long madeAtMicros;
+    final long madeAtMicros;
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();

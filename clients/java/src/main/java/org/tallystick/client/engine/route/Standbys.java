@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
@@ -40,6 +41,7 @@ public final class Standbys {
     private int fruitless;
 
     private @Nullable Link dialled;
+private @Nullable Link redialled;
 
     private long connectedAtMicros = Long.MIN_VALUE / 2;
     private double jitter = 1;
@@ -114,7 +116,7 @@ public final class Standbys {
     private void redial() {
         int home = route.members.home();
         if (route.current() == null && route.isWaitedOn() && isCandidate(home) && !route.ranking.isLiar(home)) {
-            add(home);
+redialled = add(home);
         }
     }
 
@@ -197,7 +199,12 @@ public final class Standbys {
 
     /** How long until it may connect again. */
     long waitMicros() {
-        return connectedAtMicros + pauseMicros() - scheduler.now();
+        long dueMicros = connectedAtMicros + pauseMicros();
+if (redialled != null && !redialled.isClosed() && (redialled.standing() == null || redialled.standing() == Standing.CATCHING_UP) && fruitless > 2 * route.members.maxFaulty()) {
+// All members were down, and are now starting. Each has all its own clients to greet, and needs no others'.
+dueMicros = Math.max(dueMicros, redialled.madeAtMicros + SLOW_RETRY_MICROS);
+}
+return dueMicros - scheduler.now();
     }
 
     private long pauseMicros() {

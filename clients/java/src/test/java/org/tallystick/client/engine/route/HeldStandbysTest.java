@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import org.tallystick.ledger.wire.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.HOME;
@@ -154,7 +155,26 @@ class HeldStandbysTest {
         assertThat(exchange.home().connectionsRefused).isBetween(50, 110);
     }
 
-    @Test
+    @ParameterizedTest
+@ValueSource(booleans = {true, false})
+void afterAnOutageOfAllAHomeThatIsStartingHasTwoSecondsToItself(boolean isHomeQuick) {
+exchange.nodes.forEach(ScriptedNode::crashes);
+var waiting = publisher.send(text("trade"));
+exchange.runFor(10_000);
+exchange.nodes.forEach(node -> node.becomes(Standing.CATCHING_UP));
+exchange.home().isDown = false;
+exchange.runUntil(() -> !exchange.home().sessions.isEmpty());
+exchange.nodes.forEach(node -> node.isDown = false);
+int connections = exchange.connectionsAccepted();
+
+exchange.runFor(1_900);
+exchange.nodes.stream().skip(isHomeQuick ? 0 : 1).forEach(node -> node.becomes(Standing.CURRENT));
+
+assertThat(exchange.connectionsAccepted()).isEqualTo(connections);
+assertThat(exchange.runUntil(waiting::isDone)).isLessThan(200);
+}
+
+@Test
     void aLostStandbyIsReplacedButNotAtOnce() {
         standbys().get(0).crashes();
         exchange.runFor(2_900);
