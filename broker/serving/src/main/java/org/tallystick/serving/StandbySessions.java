@@ -15,6 +15,9 @@ final class StandbySessions {
     /** Bit m is set for a while after member m's clients were told, so that a member which keeps pausing costs little. */
     private long justNamed;
 
+    /** Bit m is set while member m is missed, and its clients have yet to be told. */
+    private long untold;
+
     StandbySessions(Shard shard) {
         this.shard = shard;
     }
@@ -29,11 +32,22 @@ final class StandbySessions {
     }
 
     void onMissed(long members) {
-        long news = members & ~missed & ~justNamed;
+        untold = members & (untold | ~missed);
         missed = members;
+        tell();
+    }
+
+    /** A member that goes missing again just after a notice may be frozen for good, so its notice is only put off. */
+    private void tell() {
+        long news = untold & ~justNamed;
         if (news != 0) {
+            untold &= ~news;
             justNamed |= news;
-            shard.thread.schedule(NodeDurations.PROBE_MICROS, () -> justNamed &= ~news);
+            shard.thread.schedule(NodeDurations.PROBE_MICROS, () -> {
+                justNamed &= ~news;
+                tell();
+                shard.settle();
+            });
             membersInUse.forEach((session, member) -> tellIfAmong(news, session, member));
         }
     }

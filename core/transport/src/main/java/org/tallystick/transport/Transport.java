@@ -53,7 +53,7 @@ public final class Transport implements AutoCloseable {
     private static final int IDLE_PROBES = 6;
 
     /** Room for all of a member's clients after a restart. A caller that finds none tries again only after one, three and seven seconds. */
-private static final int ACCEPT_BACKLOG = 4096;
+    private static final int ACCEPT_BACKLOG = 4096;
 
     /**
      * What the kernel may hold for a caller that does not read. By itself it takes 4 MiB for each, which no budget sees (P9). What is

@@ -198,6 +198,14 @@ public final class Link implements Network.Receiver {
         ping(route.delay.pongMicros());
     }
 
+    /** After a move, any hedge here is over, and a notice about the new member in use matters more. */
+    void standByAfresh() {
+        if (publishedAtMicros != Scheduler.NEVER) {
+            forgetSlices();
+        }
+        standBy();
+    }
+
     /** Names the member in use. That ends the acknowledgements on this link, so {@link #check} does it if a hedge may be under way. */
     void standBy() {
         Link inUse = route.current();
@@ -451,8 +459,7 @@ public final class Link implements Network.Receiver {
         } else if (publishedAtMicros != Scheduler.NEVER
                 && route.standbys.links().contains(this)) {
             if (scheduler.now() - publishedAtMicros > TIMEOUT_MICROS) {
-                forgetSlices();
-                standBy();
+                standByAfresh();
             }
             check.setIn(RETRY_MICROS);
         } else if (standing == null || !isHeld() || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {

@@ -1,10 +1,10 @@
 package org.tallystick.client.engine.route;
 
-import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.STANDBY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -41,7 +41,7 @@ public final class Standbys {
     private int fruitless;
 
     private @Nullable Link dialled;
-private @Nullable Link redialled;
+    private @Nullable Link redialled;
 
     private long connectedAtMicros = Long.MIN_VALUE / 2;
     private double jitter = 1;
@@ -116,7 +116,7 @@ private @Nullable Link redialled;
     private void redial() {
         int home = route.members.home();
         if (route.current() == null && route.isWaitedOn() && isCandidate(home) && !route.ranking.isLiar(home)) {
-redialled = add(home);
+            redialled = add(home);
         }
     }
 
@@ -139,7 +139,7 @@ redialled = add(home);
     }
 
     void onMoved() {
-        links().forEach(Link::standBy);
+        links().forEach(Link::standByAfresh);
         fill.cancel();
         fillLater();
     }
@@ -200,11 +200,14 @@ redialled = add(home);
     /** How long until it may connect again. */
     long waitMicros() {
         long dueMicros = connectedAtMicros + pauseMicros();
-if (redialled != null && !redialled.isClosed() && (redialled.standing() == null || redialled.standing() == Standing.CATCHING_UP) && fruitless > 2 * route.members.maxFaulty()) {
-// All members were down, and are now starting. Each has all its own clients to greet, and needs no others'.
-dueMicros = Math.max(dueMicros, redialled.madeAtMicros + SLOW_RETRY_MICROS);
-}
-return dueMicros - scheduler.now();
+        if (redialled != null
+                && !redialled.isClosed()
+                && (redialled.standing() == null || redialled.standing() == Standing.CATCHING_UP)
+                && fruitless > 2 * route.members.maxFaulty()) {
+            // All members were down, and are now starting. Each has all its own clients to greet, and needs no others'.
+            dueMicros = Math.max(dueMicros, redialled.madeAtMicros + SLOW_RETRY_MICROS);
+        }
+        return dueMicros - scheduler.now();
     }
 
     private long pauseMicros() {

@@ -52,7 +52,7 @@ public final class ReceiptFactory {
                 proof.placement().firstPartition(),
                 proof,
                 (held, shown) -> shown.epoch() > held.epoch() ? shown : held);
-last = null;
+        last = null;
     }
 
     public @Nullable PlacementProof proofOf(int partition) {

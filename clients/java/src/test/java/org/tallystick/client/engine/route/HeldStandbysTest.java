@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.route;
 
-import org.tallystick.ledger.wire.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.HOME;
@@ -19,6 +18,7 @@ import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -83,6 +83,22 @@ class HeldStandbysTest {
         exchange.runFor(1_000);
 
         assertThat(app.changes).isEmpty();
+    }
+
+    @Test
+    void aStandbyThatWasJustHedgedWithIsToldOfTheNextMemberInUse() {
+        exchange.orderingMillis = partition -> 3_000;
+        publish();
+        assertThat(standbys()).noneMatch(node -> node.received.isEmpty());
+        freezeHome();
+        exchange.runUntil(() -> app.member != HOME);
+        exchange.runFor(100);
+        int second = app.member;
+
+        exchange.nodes.get(second).isFrozen = true;
+        exchange.nodes.forEach(node -> node.misses(second));
+
+        assertThat(exchange.runUntil(() -> app.member != second)).isLessThan(1_000);
     }
 
     @Test
@@ -156,25 +172,25 @@ class HeldStandbysTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {true, false})
-void afterAnOutageOfAllAHomeThatIsStartingHasTwoSecondsToItself(boolean isHomeQuick) {
-exchange.nodes.forEach(ScriptedNode::crashes);
-var waiting = publisher.send(text("trade"));
-exchange.runFor(10_000);
-exchange.nodes.forEach(node -> node.becomes(Standing.CATCHING_UP));
-exchange.home().isDown = false;
-exchange.runUntil(() -> !exchange.home().sessions.isEmpty());
-exchange.nodes.forEach(node -> node.isDown = false);
-int connections = exchange.connectionsAccepted();
+    @ValueSource(booleans = {true, false})
+    void afterAnOutageOfAllAHomeThatIsStartingHasTwoSecondsToItself(boolean isHomeQuick) {
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        var waiting = publisher.send(text("trade"));
+        exchange.runFor(10_000);
+        exchange.nodes.forEach(node -> node.becomes(Standing.CATCHING_UP));
+        exchange.home().isDown = false;
+        exchange.runUntil(() -> !exchange.home().sessions.isEmpty());
+        exchange.nodes.forEach(node -> node.isDown = false);
+        int connections = exchange.connectionsAccepted();
 
-exchange.runFor(1_900);
-exchange.nodes.stream().skip(isHomeQuick ? 0 : 1).forEach(node -> node.becomes(Standing.CURRENT));
+        exchange.runFor(1_900);
+        exchange.nodes.stream().skip(isHomeQuick ? 0 : 1).forEach(node -> node.becomes(Standing.CURRENT));
 
-assertThat(exchange.connectionsAccepted()).isEqualTo(connections);
-assertThat(exchange.runUntil(waiting::isDone)).isLessThan(200);
-}
+        assertThat(exchange.connectionsAccepted()).isEqualTo(connections);
+        assertThat(exchange.runUntil(waiting::isDone)).isLessThan(200);
+    }
 
-@Test
+    @Test
     void aLostStandbyIsReplacedButNotAtOnce() {
         standbys().get(0).crashes();
         exchange.runFor(2_900);
