@@ -48,6 +48,18 @@ class StandbySessionsTest {
     }
 
     @Test
+    void oneThatStaysMissedJustAfterAPauseIsNamedWhenThatWhileIsOver() {
+        FakeClient client = standbyFor(3);
+        miss(1 << 3);
+        miss(0);
+        miss(1 << 3);
+
+        node.timers.remove().run();
+
+        assertThat(client.received(ToClient.Missed.class)).hasSize(2);
+    }
+
+    @Test
     void aStandbyIsSentNothingUntilItIsUsedAgain() {
         FakeClient client = node.connect(node.customs).withCredit();
         var first = node.slice(node.customs, 1, 0, "a");
