@@ -18,6 +18,7 @@ import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -54,11 +55,50 @@ class HeldStandbysTest {
     void anIdleClientLeavesAFrozenHomeWithoutAHandshakeThoughAStandbyIsFrozenToo(int frozen) {
         standbys().get(frozen).isFrozen = true;
         freezeHome();
-        exchange.runFor(110);
+        exchange.runFor(30);
 
         assertThat(app.reasons()).containsExactly("0 FROZEN");
         assertThat(publish()).isLessThan(5);
         assertThat(exchange.connectionsAccepted()).isEqualTo(3);
+    }
+
+    @Test
+    void aHomeThatWasJustHeardIsLeftOnlyAfterTheUsualSilence() {
+        publish();
+
+        freezeHome();
+
+        assertThat(exchange.runUntil(() -> app.member != HOME)).isBetween(100L, 105L);
+    }
+
+    @Test
+    void aStandbyWhoseNoticeWasFalseCannotTakeTheClientInAShortPause() {
+        standbys().get(0).misses(HOME);
+        exchange.runFor(2_000);
+
+        exchange.home().isFrozen = true;
+        standbys().get(0).misses(HOME);
+        exchange.runFor(90);
+        exchange.home().thaws();
+        exchange.runFor(1_000);
+
+        assertThat(app.changes).isEmpty();
+    }
+
+    @Test
+    void aStandbyThatWasJustHedgedWithIsToldOfTheNextMemberInUse() {
+        exchange.orderingMillis = partition -> 3_000;
+        publish();
+        assertThat(standbys()).noneMatch(node -> node.received.isEmpty());
+        freezeHome();
+        exchange.runUntil(() -> app.member != HOME);
+        exchange.runFor(100);
+        int second = app.member;
+
+        exchange.nodes.get(second).isFrozen = true;
+        exchange.nodes.forEach(node -> node.misses(second));
+
+        assertThat(exchange.runUntil(() -> app.member != second)).isLessThan(1_000);
     }
 
     @Test
@@ -129,6 +169,25 @@ class HeldStandbysTest {
 
         assertThat(exchange.runUntil(waiting::isDone)).isLessThan(205);
         assertThat(exchange.home().connectionsRefused).isBetween(50, 110);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void afterAnOutageOfAllAHomeThatIsStartingHasTwoSecondsToItself(boolean isHomeQuick) {
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        var waiting = publisher.send(text("trade"));
+        exchange.runFor(10_000);
+        exchange.nodes.forEach(node -> node.becomes(Standing.CATCHING_UP));
+        exchange.home().isDown = false;
+        exchange.runUntil(() -> !exchange.home().sessions.isEmpty());
+        exchange.nodes.forEach(node -> node.isDown = false);
+        int connections = exchange.connectionsAccepted();
+
+        exchange.runFor(1_900);
+        exchange.nodes.stream().skip(isHomeQuick ? 0 : 1).forEach(node -> node.becomes(Standing.CURRENT));
+
+        assertThat(exchange.connectionsAccepted()).isEqualTo(connections);
+        assertThat(exchange.runUntil(waiting::isDone)).isLessThan(200);
     }
 
     @Test
