@@ -53,10 +53,22 @@ final class BatchRules {
                 && !(partition.checksSignatures && slot.hasTags)
                 && batch.timeMillis() >= clock - toleranceMillis
                 && batch.timeMillis() <= Math.max(clock + toleranceMillis, partition.chain.tipMillis())
-                && partitions.rights().allowsAll(partition.restrictedTopic(), batch)
+                && mayLogAll(partition, batch)
                 && vetoes.isWithinRates(slot.proposer(), batch)
-                && partition.isSignedForLastRecovery(batch)
                 && partition.chain.sequences().areNext(batch);
+    }
+
+    /** A liar would name an old governance height, so the one that this replica has held for a while counts too. */
+    private boolean mayLogAll(Partition partition, Batch batch) {
+        long named = batch.governanceHeight();
+        long recent = partitions.rights().settledHeight();
+        for (int i = 0; i < batch.sliceCount(); i++) {
+            if (!partitions.mayLog(partition, batch.slice(i), named)
+                    || (recent > named && !partitions.mayLog(partition, batch.slice(i), recent))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** No member can fill the governance log (P9). */

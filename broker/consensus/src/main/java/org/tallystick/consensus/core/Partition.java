@@ -545,10 +545,6 @@ public final class Partition {
                 || slice.authorship().recovery() >= recovery().number();
     }
 
-    boolean isSignedForLastRecovery(Batch batch) {
-        return recovery().number() == 0 || batch.slices().stream().allMatch(this::isSignedForLastRecovery);
-    }
-
     private RecoveryBases recovery() {
         return shared.eligibility.recovery().enacted();
     }

@@ -16,6 +16,7 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.rules.PublishRights;
+import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.consensus.rules.SettledHeight;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
@@ -124,6 +125,15 @@ public final class Partitions {
     /** What a quorum of the group should have by now. To wait for a later topic is no fault that an operator must hear of. */
     public long spreadHeight() {
         return spread.at(clock.now());
+    }
+
+    /**
+     * Whether a batch that names this governance height may hold the slice, whatever comes before it. Homes, leaders, voters and the
+     * timers all judge by this, and then by {@link Sequences.Trial} whether it is its turn.
+     */
+    public boolean mayLog(Partition partition, Slice slice, long governanceHeight) {
+        return rights.allows(partition.restrictedTopic(), slice, governanceHeight)
+                && partition.isSignedForLastRecovery(slice);
     }
 
     /** Is shown the slices of a partition's next batch in turn, and passes those that fit their shares of the governance log. */

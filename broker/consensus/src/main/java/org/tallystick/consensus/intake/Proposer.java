@@ -306,7 +306,7 @@ public final class Proposer {
             SequenceState state = sequences.atTip(queue.rowKey);
             PublisherQueue.Request next;
             while ((next = queue.at(state.nextSequence())) != null && state.isFollowedBy(next.content())) {
-                if (!partitions.rights().allows(partition.restrictedTopic(), next.content(), governanceHeight)
+                if (!partitions.mayLog(partition, next.content(), governanceHeight)
                         || !fitsShares.test(next)
                         || trial.judge(state, next.content()) != Sequences.Verdict.NEXT) {
                     isAnyHeldBack = true;

@@ -137,14 +137,8 @@ public final class Requests {
             // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
             refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
-                || isSignedBeforeRecovery(partition, request)
                 || request.slice().isIssuedAfter(epochs.at(partitions.governanceHeightToPropose()))
-                || !partitions
-                        .rights()
-                        .allows(
-                                partition.restrictedTopic(),
-                                request.content(),
-                                partitions.governanceHeightToPropose())) {
+                || !partitions.mayLog(partition, request.content(), partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);
         } else {
             queue(partition, request, verdict == Verdict.NEXT && fitsSharesOfEveryLeader(partition, request));
@@ -385,12 +379,8 @@ public final class Requests {
     /** No voter takes them any more, so no leader may be timed for them. The refusal has their publishers sign them again. */
     public void dropSignedBeforeRecovery() {
         for (Partition partition : partitions.all()) {
-            drop(partition, request -> isSignedBeforeRecovery(partition, request), Refusal.BUSY);
+            drop(partition, request -> !partition.isSignedForLastRecovery(request.content()), Refusal.BUSY);
         }
-    }
-
-    private static boolean isSignedBeforeRecovery(Partition partition, PublisherQueue.Request request) {
-        return !partition.isSignedForLastRecovery(request.content());
     }
 
     /** For a node that has found its governance log to be a lost branch. */
@@ -603,7 +593,7 @@ public final class Requests {
                 && (height < partition.placedAt
                         || first.slice().isIssuedAfter(epochs.at(height))
                         || partition.chain.sequences().isFullFor(first.content(), height)
-                        || !partitions.rights().allows(partition.restrictedTopic(), first.content(), height));
+                        || !partitions.mayLog(partition, first.content(), height));
     }
 
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */

@@ -5,7 +5,6 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.TopicHistory;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
@@ -40,21 +39,6 @@ public final class PublishRights {
 
     public boolean allowsNow(@Nullable TopicHistory restricted, Slice slice) {
         return allows(restricted, slice, catalog.head().height());
-    }
-
-    /** For a batch whose governance height this replica has. */
-    public boolean allowsAll(@Nullable TopicHistory restricted, Batch batch) {
-        if (isUnrestricted(restricted) && batch.level() >= FormatLevel.SECOND) {
-            return true;
-        }
-        long named = batch.governanceHeight();
-        long recent = settledHeight();
-        for (Slice slice : batch.slices()) {
-            if (!allows(restricted, slice, named) || (recent > named && !allows(restricted, slice, recent))) {
-                return false;
-            }
-        }
-        return true;
     }
 
     public boolean allows(@Nullable TopicHistory restricted, Slice slice, long height) {
