@@ -151,7 +151,7 @@ public final class RecordReader {
 
     private FrameEntry.Proofs readProven(int start) throws IOException {
         Leaves leaves = readNamedLeaves();
-        Phase phase = in.oneOf(Phase.values());
+        Phase phase = Phase.read(in);
         int size = in.u8();
         BitSet indexes = readIndexes(leaves);
         var votes = new ArrayList<SignedVote>();
@@ -169,7 +169,7 @@ public final class RecordReader {
     }
 
     private FrameEntry.Proofs readProvenWithLeaves(int start) {
-        Phase phase = in.oneOf(Phase.values());
+        Phase phase = Phase.read(in);
         Leaves leaves = Leaves.read(in);
         List<SignedVote> votes = in.list(Group.MAX_SIZE * Limits.MAX_BUNDLE_LEAVES, SignedVote::read);
         int size = in.u8();

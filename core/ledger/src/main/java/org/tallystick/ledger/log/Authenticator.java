@@ -15,8 +15,9 @@ import org.tallystick.ledger.roster.Group;
 public record Authenticator(byte[] tags) implements Encodable {
     public static Authenticator of(List<TagKey> keysByMember, Slice slice) {
         byte[] tags = new byte[keysByMember.size() * TagKey.TAG_BYTES];
+        Digest digest = slice.digest();
         for (int member = 0; member < keysByMember.size(); member++) {
-            keysByMember.get(member).tag(slice.digest(), tags, member * TagKey.TAG_BYTES);
+            keysByMember.get(member).tag(digest, tags, member * TagKey.TAG_BYTES);
         }
         return new Authenticator(tags);
     }

@@ -30,8 +30,8 @@ public record CertifiedRange(List<Batch> batches, QuorumProof certificate) imple
     /** The size of its batches. */
     public int sizeBytes() {
         int bytes = 0;
-        for (Batch batch : batches) {
-            bytes += batch.sizeBytes();
+        for (int i = 0; i < batches.size(); i++) {
+            bytes += batches.get(i).sizeBytes();
         }
         return bytes;
     }

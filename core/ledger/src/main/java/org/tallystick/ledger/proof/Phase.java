@@ -1,5 +1,6 @@
 package org.tallystick.ledger.proof;
 
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
@@ -11,6 +12,12 @@ public enum Phase {
     COMMIT,
     /** "It is committed for good." A quorum of these is a certificate. */
     ATTEST;
+
+    private static final Phase[] ALL = values();
+
+    public static Phase read(ByteReader in) {
+        return in.oneOf(ALL);
+    }
 
     /** A vote as a statement in an envelope. The phase is the statement's type byte. */
     public Encodable statement(BundleId bundle, LeafSet leaves) {

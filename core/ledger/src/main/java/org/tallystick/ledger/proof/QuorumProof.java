@@ -57,7 +57,7 @@ public record QuorumProof(
     }
 
     static QuorumProof readBare(ByteReader in) {
-        return new QuorumProof(in.oneOf(Phase.values()), Leaf.read(in), MerklePath.read(in), Votes.read(in));
+        return new QuorumProof(Phase.read(in), Leaf.read(in), MerklePath.read(in), Votes.read(in));
     }
 
     @Override

@@ -255,7 +255,10 @@ public final class Verifier {
      * enough for it.
      */
     public QuorumProof withoutNeedlessAnchor(CertifiedRange verified) throws InvalidProofException {
-        return withoutNeedlessAnchor(verified.last().header(), verified.certificate());
+        QuorumProof proof = verified.certificate();
+        return proof.anchor() == null
+                ? proof
+                : withoutNeedlessAnchor(verified.last().header(), proof);
     }
 
     public QuorumProof withoutNeedlessAnchor(CertifiedHeader verified) throws InvalidProofException {
