@@ -7,6 +7,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +52,22 @@ class GatewayMonitoringTest {
                 outage.end();
             }
             GatewayRig.until("it was ready again", () -> get("/ready").statusCode() == 200);
+        }
+    }
+
+    @Test
+    void itsMetricsShowEachGroupsLag(@TempDir Path folder) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
+                var _ = gatewayRig
+                        .startGateway(port, gatewayRig.newProfile(0, "desk"), "--http", http)
+                        .awaitOutput("Metrics and health are at");
+                var consumer = gatewayRig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing")) {
+            var partition = new TopicPartition(gatewayRig.topic(1), 0);
+            gatewayRig.produce(partition.topic(), 0, 10);
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(3)));
+
+            assertThat(get("/metrics").body().lines())
+                    .contains("tallystick_gateway_lag_records{app=\"customs/desk\",group=\"billing\"} 7.0");
         }
     }
 
