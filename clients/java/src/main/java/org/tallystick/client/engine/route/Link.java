@@ -50,6 +50,9 @@ public final class Link implements Network.Receiver {
     /** How many more bytes the node may deliver, as far as the client has seen. */
     private long creditBytes;
 
+    /** When the member last said that it missed one which then answered. */
+    long misledAtMicros = Long.MIN_VALUE / 2;
+
     /** Ranges delivered since the credit ran out. */
     private int overdrafts;
 
@@ -61,7 +64,7 @@ public final class Link implements Network.Receiver {
     private final Network.Connection connection;
     private final ProofGate gate;
     private final Scheduler.Alarm check;
-    private final long madeAtMicros;
+    final long madeAtMicros;
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();
@@ -195,6 +198,15 @@ public final class Link implements Network.Receiver {
         ping(route.delay.pongMicros());
     }
 
+    /** After a move, any hedge here is over, and a notice about the new member in use matters more. */
+    void standByAfresh() {
+        warnedAtMicros = Long.MIN_VALUE / 2;
+        if (publishedAtMicros != Scheduler.NEVER) {
+            forgetSlices();
+        }
+        standBy();
+    }
+
     /** Names the member in use. That ends the acknowledgements on this link, so {@link #check} does it if a hedge may be under way. */
     void standBy() {
         Link inUse = route.current();
@@ -229,6 +241,12 @@ public final class Link implements Network.Receiver {
             send(new ToNode.Ping(0));
             check.setIn(TIMEOUT_MICROS);
         }
+    }
+
+    /** Like {@link #ping}, but also shortens the wait for one that is unanswered. */
+    void hurry(long allowedMicros) {
+        ping(allowedMicros);
+        pongDueMicros = Math.min(pongDueMicros, scheduler.now() + allowedMicros);
     }
 
     /** {@link Scheduler#NEVER} unless a ping is unanswered. */
@@ -442,8 +460,7 @@ public final class Link implements Network.Receiver {
         } else if (publishedAtMicros != Scheduler.NEVER
                 && route.standbys.links().contains(this)) {
             if (scheduler.now() - publishedAtMicros > TIMEOUT_MICROS) {
-                forgetSlices();
-                standBy();
+                standByAfresh();
             }
             check.setIn(RETRY_MICROS);
         } else if (standing == null || !isHeld() || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {
