@@ -23,15 +23,6 @@ public final class ByteReader {
         T at(byte[] bytes, int from);
     }
 
-    /** Frames arrive in direct memory. A fresh array for each would be a third of a client's garbage. */
-    private static final class Scratch {
-        final byte[] bytes = new byte[SCRATCH_BYTES];
-        boolean isInUse;
-    }
-
-    private static final int SCRATCH_BYTES = 64 * 1024;
-    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
-
     private final byte[] bytes;
     private final int start;
     private final int end;
@@ -69,18 +60,7 @@ public final class ByteReader {
     }
 
     public static <T> T decode(ByteBuffer buffer, Function<ByteReader, T> read) {
-        int length = buffer.remaining();
-        Scratch scratch = buffer.hasArray() || length > SCRATCH_BYTES ? null : SCRATCH.get();
-        if (scratch == null || scratch.isInUse) {
-            return new ByteReader(buffer).whole(read);
-        }
-        scratch.isInUse = true;
-        try {
-            buffer.get(buffer.position(), scratch.bytes, 0, length);
-            return new ByteReader(scratch.bytes, 0, length).whole(read);
-        } finally {
-            scratch.isInUse = false;
-        }
+        return new ByteReader(buffer).whole(read);
     }
 
     private <T> T whole(Function<ByteReader, T> read) {

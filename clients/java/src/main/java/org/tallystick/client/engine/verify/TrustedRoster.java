@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import org.agrona.collections.Int2IntHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,10 +42,8 @@ public final class TrustedRoster {
     private Roster roster;
     private Verifier verifier;
 
-    // The run of partitions that was last asked about. Every proof is, and most clients keep to one topic.
-    private int hostedFrom;
-    private int hostedTo;
-    private int hostOfThose;
+    /** By partition, the confirmed hosts that have been asked for. Every proof asks, and the topics are cold by then. */
+    private final Int2IntHashMap hostsFound = new Int2IntHashMap(-1);
 
     /** @param latest gives a later roster than its argument, if a connection has brought proof of one */
     public TrustedRoster(
@@ -101,7 +100,7 @@ public final class TrustedRoster {
     /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
     public void learnHosts(Topic topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
-        hostedFrom = hostedTo;
+        hostsFound.clear();
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
@@ -119,24 +118,11 @@ public final class TrustedRoster {
 
     /** -1 if it has not been told of the partition's topic. */
     private int hostOf(int partition) {
-        if (partition >= hostedFrom && partition < hostedTo) {
-            return hostOfThose;
-        }
-        int confirmed = hostAmong(topicsByFirstPartition, partition);
-        if (confirmed >= 0) {
-            noteHost(partition, confirmed);
+        int confirmed = hostsFound.get(partition);
+        if (confirmed < 0 && (confirmed = hostAmong(topicsByFirstPartition, partition)) >= 0) {
+            hostsFound.put(partition, confirmed);
         }
         return confirmed >= 0 ? confirmed : hostAmong(unconfirmedTopics, partition);
-    }
-
-    private void noteHost(int partition, int group) {
-        Topic topic = topicsByFirstPartition.floorEntry(partition).getValue();
-        if (topic.groups().size() == 1) {
-            Integer next = topicsByFirstPartition.higherKey(partition);
-            hostedFrom = topic.firstPartition();
-            hostedTo = Math.min(hostedFrom + topic.partitionCount(), next == null ? Integer.MAX_VALUE : next);
-            hostOfThose = group;
-        }
     }
 
     private static int hostAmong(NavigableMap<Integer, Topic> topics, int partition) {

@@ -10,7 +10,6 @@ import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
-import org.tallystick.client.model.TopicPartition;
 
 /** The library's subscriber, as the runner drives it. */
 final class TallystickSubscriber implements BenchSubscriber {
@@ -19,8 +18,6 @@ final class TallystickSubscriber implements BenchSubscriber {
     private final TallyClient client;
     private final PartitionNumbers partitionNumbers;
     private final org.tallystick.client.Subscriber subscriber;
-    private String lastTopic = "";
-    private int firstOfLastTopic;
 
     TallystickSubscriber(TallyClient client, PartitionNumbers partitionNumbers, Listener listener) {
         this.client = client;
@@ -29,7 +26,7 @@ final class TallystickSubscriber implements BenchSubscriber {
             @Override
             public void onMessage(Message message) {
                 listener.delivered(new Delivery(
-                        numberOf(message.topicPartition()),
+                        partitionNumbers.number(message.topicPartition()),
                         message.offset(),
                         message.publisher().encode(),
                         message.sequence(),
@@ -48,15 +45,6 @@ final class TallystickSubscriber implements BenchSubscriber {
                 listener.failed(error);
             }
         });
-    }
-
-    /** Most subscribers read one topic, and the table of all topics is cold. */
-    private int numberOf(TopicPartition name) {
-        if (!name.topic().equals(lastTopic)) {
-            lastTopic = name.topic();
-            firstOfLastTopic = partitionNumbers.number(name) - name.partition();
-        }
-        return firstOfLastTopic + name.partition();
     }
 
     /** Completes once it reads all of these partitions, from their beginnings. */
