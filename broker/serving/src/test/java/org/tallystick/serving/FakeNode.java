@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
@@ -67,6 +68,7 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
 
 /**
@@ -407,6 +409,11 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public void withHeightsOwed(Consumer<IntToLongFunction> task) {
         task.accept(partition -> heightsOwed.getOrDefault(partition, 0L));
+    }
+
+    @Override
+    public void gatherStandings(Digest nonce, BiConsumer<MerklePath, List<SignedStanding>> then) {
+        then.accept(MerkleTree.lonePath(), List.of());
     }
 
     @Override
