@@ -2,6 +2,7 @@ package org.tallystick.checker.history;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,6 +18,9 @@ final class EventBlock {
     static final int CLOSING = -1;
     static final int HEADER_BYTES = 12;
     static final int FULL_BYTES = 32 * 1024;
+
+    /** A monitor that has once been contended costs a look-up in a table at every use. */
+    final ReentrantLock lock = new ReentrantLock();
 
     private byte[] bytes = new byte[256];
     private int end = HEADER_BYTES;

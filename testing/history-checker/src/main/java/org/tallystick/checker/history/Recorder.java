@@ -149,10 +149,13 @@ public final class Recorder implements Events, AutoCloseable {
         closed = true;
         for (int shard = 0; shard < blocks.length; shard++) {
             EventBlock block = blocks[shard];
-            synchronized (block) {
+            block.lock.lock();
+            try {
                 if (!block.isEmpty()) {
                     write(block.drain(shard));
                 }
+            } finally {
+                block.lock.unlock();
             }
         }
         write(new EventBlock().drain(EventBlock.CLOSING));
@@ -197,7 +200,8 @@ public final class Recorder implements Events, AutoCloseable {
 
     private void append(int shard, Consumer<EventBlock> event) {
         EventBlock block = blocks[shard];
-        synchronized (block) {
+        block.lock.lock();
+        try {
             if (closed) {
                 return;
             }
@@ -205,6 +209,8 @@ public final class Recorder implements Events, AutoCloseable {
             if (block.isFull()) {
                 write(block.drain(shard));
             }
+        } finally {
+            block.lock.unlock();
         }
     }
 

@@ -34,6 +34,15 @@ public final class PendingMessage extends OutgoingRecord {
     long loggedAtHeight;
     long loggedInRecovery;
 
+    // Only for UntoldMessages.
+    boolean isUntold;
+
+    @Nullable
+    PendingMessage older;
+
+    @Nullable
+    PendingMessage newer;
+
     /** Null unless its topic is encrypted. */
     @Nullable
     KeyWatch keyWatch;

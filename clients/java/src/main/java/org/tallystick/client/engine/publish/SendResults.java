@@ -2,8 +2,6 @@ package org.tallystick.client.engine.publish;
 
 import java.time.Duration;
 import java.util.Deque;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +21,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     private final long timeoutMicros;
     private final Scheduler.Alarm expiry;
 
-    /** The messages that the application has not heard about, oldest first. */
-    private final Set<PendingMessage> untold = new LinkedHashSet<>(2);
+    private final UntoldMessages untold = new UntoldMessages();
 
     /** The likely cause of a timeout, until the next acknowledgement. */
     private @Nullable String suspectedCause;
@@ -48,7 +45,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
 
     @Override
     public boolean isWanted(PendingMessage message) {
-        return untold.contains(message);
+        return message.isUntold;
     }
 
     void blame(String cause) {
@@ -108,8 +105,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
 
     /** A message that is in a slice cannot be {@linkplain Sequencer#withdraw withdrawn}, so only its future gives up. */
     private void expire() {
-        while (!untold.isEmpty()) {
-            PendingMessage oldest = untold.iterator().next();
+        for (PendingMessage oldest; (oldest = untold.oldest()) != null; ) {
             long leftMicros = oldest.acceptedAtMicros + timeoutMicros - scheduler.now();
             if (leftMicros > 0) {
                 expiry.setIn(leftMicros);

@@ -3,8 +3,7 @@ package org.tallystick.client.engine.time;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -18,9 +17,13 @@ public final class Scheduler {
     public static final long NEVER = Long.MAX_VALUE;
 
     private final RandomGenerator random;
-    private final NavigableSet<Alarm> alarms = new TreeSet<>((one, other) -> one.dueMicros != other.dueMicros
-            ? Long.compare(one.dueMicros, other.dueMicros)
-            : Long.compare(one.order, other.order));
+
+    /** A binary heap, earliest first. A publisher sets and cancels an alarm for each request, so that must allocate nothing. */
+    private final ArrayList<Alarm> alarms = new ArrayList<>(4);
+
+    /** That of the first alarm. Most turns need nothing else of them. */
+    private long firstDueMicros = NEVER;
+
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>(4);
     private long nowMicros;
     private long wallMillis;
@@ -36,7 +39,9 @@ public final class Scheduler {
         private final Runnable task;
         private long dueMicros;
         private long order;
-        private boolean isSet;
+
+        /** Its place in the heap, or -1 while it is not set. */
+        private int index = -1;
 
         private Alarm(Runnable task) {
             this.task = task;
@@ -45,24 +50,63 @@ public final class Scheduler {
         /** Rings after this long at the latest: an earlier setting stands. */
         public void setIn(long delayMicros) {
             long due = nowMicros + Math.max(1, delayMicros);
-            if (!isSet || due < dueMicros) {
-                cancel();
+            if (!isSet() || due < dueMicros) {
                 dueMicros = due;
                 order = alarmsSet++;
-                isSet = true;
-                alarms.add(this);
+                if (!isSet()) {
+                    index = alarms.size();
+                    alarms.add(this);
+                }
+                settle(this, index);
             }
         }
 
         public boolean isSet() {
-            return isSet;
+            return index >= 0;
         }
 
         public void cancel() {
-            if (isSet) {
-                isSet = false;
-                alarms.remove(this);
+            if (isSet()) {
+                int vacant = index;
+                index = -1;
+                Alarm last = alarms.remove(alarms.size() - 1);
+                if (last.isSet()) {
+                    settle(last, vacant);
+                } else if (alarms.isEmpty()) {
+                    firstDueMicros = NEVER;
+                }
             }
+        }
+
+        /** Those that are due at the same time ring in the order in which they were set. */
+        private boolean precedes(Alarm other) {
+            return dueMicros != other.dueMicros ? dueMicros < other.dueMicros : order < other.order;
+        }
+    }
+
+    /** Puts the alarm in the heap's vacant place, or as far above or below that as it belongs. */
+    private void settle(Alarm alarm, int vacant) {
+        int at = vacant;
+        for (; at > 0 && alarm.precedes(alarms.get((at - 1) / 2)); at = (at - 1) / 2) {
+            place(alarms.get((at - 1) / 2), at);
+        }
+        for (int child; (child = 2 * at + 1) < alarms.size(); at = child) {
+            if (child + 1 < alarms.size() && alarms.get(child + 1).precedes(alarms.get(child))) {
+                child++;
+            }
+            if (!alarms.get(child).precedes(alarm)) {
+                break;
+            }
+            place(alarms.get(child), at);
+        }
+        place(alarm, at);
+    }
+
+    private void place(Alarm alarm, int at) {
+        alarms.set(at, alarm);
+        alarm.index = at;
+        if (at == 0) {
+            firstDueMicros = alarm.dueMicros;
         }
     }
 
@@ -149,13 +193,10 @@ public final class Scheduler {
             for (Runnable task; (task = waiting.poll()) != null; ) {
                 task.run();
             }
-            if (alarms.isEmpty()) {
-                return NEVER;
+            if (firstDueMicros > nowMicros) {
+                return firstDueMicros;
             }
-            Alarm next = alarms.first();
-            if (next.dueMicros > nowMicros) {
-                return next.dueMicros;
-            }
+            Alarm next = alarms.get(0);
             next.cancel();
             lateMicros = Math.max(lateMicros / 2, nowMicros - next.dueMicros - ClientTimings.OWN_PAUSE_MICROS);
             next.task.run();

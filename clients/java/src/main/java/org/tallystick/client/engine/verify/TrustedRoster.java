@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.verify;
 
-import org.agrona.collections.Int2IntHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.LeafVotes;
