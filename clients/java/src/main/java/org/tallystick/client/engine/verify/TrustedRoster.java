@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -7,7 +8,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.LeafVotes;
@@ -45,8 +45,11 @@ public final class TrustedRoster {
     private Roster roster;
     private Verifier verifier;
 
-    /** By partition, the confirmed hosts that have been asked for. Every proof asks, and the topics are cold by then. */
-    private final Int2IntHashMap hostsFound = new Int2IntHashMap(-1);
+    /**
+     * The confirmed hosts that were last asked for, since every proof asks and the topics are cold by then. Each entry is a partition above its
+     * group, in the place that the partition's low bits name. No topic has partition 0.
+     */
+    private final long[] hostsFound = new long[64];
 
     /** @param latest gives a later roster than its argument, if a connection has brought proof of one */
     public TrustedRoster(
@@ -103,7 +106,7 @@ public final class TrustedRoster {
     /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
     public void learnHosts(TopicLayout topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
-        hostsFound.clear();
+        Arrays.fill(hostsFound, 0);
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
@@ -121,9 +124,13 @@ public final class TrustedRoster {
 
     /** -1 if it has not been told of the partition's topic. */
     private int hostOf(int partition) {
-        int confirmed = hostsFound.get(partition);
-        if (confirmed < 0 && (confirmed = hostAmong(topicsByFirstPartition, partition)) >= 0) {
-            hostsFound.put(partition, confirmed);
+        int place = partition & (hostsFound.length - 1);
+        if (partition > 0 && hostsFound[place] >>> Integer.SIZE == partition) {
+            return (int) hostsFound[place];
+        }
+        int confirmed = hostAmong(topicsByFirstPartition, partition);
+        if (confirmed >= 0) {
+            hostsFound[place] = (long) partition << Integer.SIZE | confirmed;
         }
         return confirmed >= 0 ? confirmed : hostAmong(unconfirmedTopics, partition);
     }
