@@ -35,10 +35,10 @@ import org.tallystick.consensus.evidence.EvidenceFinder;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.ControlledShutdown;
 import org.tallystick.consensus.health.DiskState;
-import org.tallystick.consensus.health.Evictions;
 import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
+import org.tallystick.consensus.health.JointChanges;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
@@ -132,7 +132,7 @@ public final class Replica {
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
     private final PreferredLeaders preferredLeaders;
-    private final Evictions evictions;
+    private final JointChanges jointChanges;
     private final ControlledShutdown shutdown;
     private final Rejoins rejoins;
 
@@ -224,7 +224,7 @@ public final class Replica {
         checkpointSchedule =
                 new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
-        evictions = new Evictions(env, partitions, peers, pacemaker);
+        jointChanges = new JointChanges(env, core, peers, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
@@ -351,7 +351,10 @@ public final class Replica {
                     }
                 }
             }
-            case Envelope envelope -> core.onEnvelope(envelope);
+            case Envelope envelope -> {
+                peers.onEnvelopeHeard();
+                core.onEnvelope(envelope);
+            }
             case Heartbeat heartbeat -> {
                 heartbeats.receive(peer, heartbeat);
                 core.onHeartbeat(sender, heartbeat, inspected.recoverySigners());
@@ -470,6 +473,9 @@ public final class Replica {
         strain.onSynced();
         proposer.onFlushed();
         core.onFlushed(envelopes);
+        if (!envelopes.isEmpty()) {
+            peers.onEnvelopeSent();
+        }
     }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
@@ -497,7 +503,8 @@ public final class Replica {
     }
 
     private long nextTickAt() {
-        return requestTimers.isIdle() && !core.hasUntimedRounds() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
+        boolean isIdle = requestTimers.isIdle() && !core.hasUntimedRounds();
+        return Math.min(isIdle ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS, peers.nextUpdateAt(tickedAt));
     }
 
     private void tick() {
@@ -517,12 +524,13 @@ public final class Replica {
             // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
             partitions.all().forEach(core::abandonProposals);
         }
-        pacemaker.tick(partitions.all());
+        jointChanges.tick();
+        pacemaker.tick();
         requestTimers.tick();
         locks.tick();
         uncertifiedBytes.tick(clock.now);
         if (isHeartbeatDue || heartbeats.hasNews()) {
-            heartbeats.send();
+            heartbeats.send(isHeartbeatDue);
         }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
@@ -546,7 +554,6 @@ public final class Replica {
             summaries.step();
             evidence.step();
             preferredLeaders.step();
-            evictions.step();
             shutdown.step();
         }
     }
@@ -819,6 +826,11 @@ public final class Replica {
         @Override
         public long oldestLiveAsk(Partition partition) {
             return pacemaker.oldestLiveAsk(partition);
+        }
+
+        @Override
+        public boolean mayStartFromHead(Partition partition) {
+            return !pacemaker.isLeftToItsTimer(partition);
         }
 
         @Override

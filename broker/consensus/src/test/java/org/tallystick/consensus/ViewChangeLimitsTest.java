@@ -22,6 +22,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** How long a replica waits for a leader, how often it repeats itself, and how many view changes it starts at once. */
@@ -76,8 +77,9 @@ class ViewChangeLimitsTest {
                         ask -> LeaderSchedule.leader(ask.partition(), ask.view(), MEMBERS), Collectors.counting()));
     }
 
-    private void stopTheLeader() {
-        leader.isUp = false;
+    /** The others still hear it, so the home is left to its own timers. */
+    private void hideTheLeaderFromTheHome() {
+        leader.reaches = (to, _) -> to != HOME;
         group.runFor(2 * SECOND);
     }
 
@@ -94,7 +96,7 @@ class ViewChangeLimitsTest {
     @Test
     void aReplicaStartsOnlySoManyChangesToEachLeaderAndThenTheRestHaveTheirTurn() {
         group.createPartitions(MANY);
-        stopTheLeader();
+        hideTheLeaderFromTheHome();
         List<Statement.AskView> asks = unheardAsks();
 
         publishTo(ledBy(LEADER));
@@ -135,10 +137,16 @@ class ViewChangeLimitsTest {
     void aMemberThatStartsNoViewsHoldsUpNoChangeToAnother() {
         int idler = 5;
         group.createPartitions(MANY);
-        stopTheLeader();
+        // A lock without a certificate makes each change a costly one, which waits in a queue.
+        loseEverywhere(message -> message instanceof Envelope envelope
+                && envelope.statements().stream()
+                        .anyMatch(said -> said instanceof Statement.Vote vote && vote.phase() == Phase.COMMIT));
+        publishTo(ledBy(LEADER));
+        group.runFor(SECOND / 20);
+        loseEverywhere(_ -> false);
+        leader.isUp = false;
         group.hosts.get(idler).sends = message -> !(message instanceof NewViews || message instanceof Proposal);
 
-        publishTo(ledBy(LEADER));
         group.runFor(SECOND / 2);
 
         assertThat(ledBy(LEADER))
@@ -171,7 +179,7 @@ class ViewChangeLimitsTest {
     @Test
     void futileAsksGrowRarerUntilASilentPeerIsHeardAgain() {
         group.createPartitions(MEMBERS);
-        stopTheLeader();
+        hideTheLeaderFromTheHome();
         List<Statement.AskView> asks = unheardAsks();
         publishTo(List.of(PARTITION));
         group.runFor(50 * SECOND);
@@ -333,6 +341,7 @@ class ViewChangeLimitsTest {
 
     @Test
     void aLiarThatPretendsToRejoinCannotEndEachViewBeforeItStarts() {
+        group.needsNewViews = true;
         group.createPartitions(MEMBERS);
         var boot = new AtomicLong();
         var starts = new LinkedHashMap<PeerMessage, Runnable>();

@@ -22,6 +22,9 @@ public final class Timings {
     /** A peer that is not heard for this long is out of touch, and a question to it is taken for lost. */
     public static final long SILENCE_MICROS = SECOND;
 
+    /** A peer that leaves the votes unanswered for this long is missed. It is a beat, a late tick, and a collector's pause twice over. */
+    public static final long MISSED_MICROS = 80 * MILLISECOND;
+
     // A partition's timer.
 
     /** Half of the least timeout. It is long enough that only a fault runs the timer out. */
@@ -29,9 +32,6 @@ public final class Timings {
 
     /** The period falls more slowly than a backlog drains, because the work in that backlog is old. */
     public static final long PERIOD_HALF_LIFE_MICROS = 3 * SECOND;
-
-    /** The period for a partition's first work after a restart. Cold nodes meet every handshake and every renewal at once. */
-    public static final long FIRST_PERIOD_MICROS = 3 * SECOND;
 
     /** What a leader has for a checkpoint that no clock makes due. Every partition may need one at the same moment. */
     public static final long CHECKPOINT_MICROS = 10 * SECOND;
