@@ -20,6 +20,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Replaced by [the-joint-view-change](the-joint-view-change.md) |
 | [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Holds |
 | [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
+| [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Holds |
+| [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Holds |
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |
@@ -121,7 +123,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [producers-without-a-pool](producers-without-a-pool.md) | Kafka producers use publisher IDs that expire. | Holds |
 | [slowing-down-and-not-refusing](slowing-down-and-not-refusing.md) | The gateway reads more slowly when it is short of memory, and sends nothing without a quorum. | Holds |
 | [kafkajs-without-guesses](kafkajs-without-guesses.md) | A pause no longer counts as a lost answer, and what Kafka's own broker does to kafkajs. | Holds |
-| [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Holds |
+| [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
+| [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Holds |
 | [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |
 
 ## The shape of the code
@@ -209,6 +212,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-ninth-reading-of-the-core](the-ninth-reading-of-the-core.md) | The ninth reading of the safety core |
 | [the-eleventh-reading-of-the-core](the-eleventh-reading-of-the-core.md) | The eleventh reading of the safety core |
 | [the-twelfth-reading-of-the-core](the-twelfth-reading-of-the-core.md) | The twelfth reading of the safety core |
+| [the-thirteenth-reading-of-the-core](the-thirteenth-reading-of-the-core.md) | The thirteenth reading of the safety core: the joint view change |
 | [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |
 | [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |
 | [the-sixth-promise-check](the-sixth-promise-check.md) | The sixth promise check |

@@ -23,6 +23,7 @@ import org.tallystick.consensus.core.CoreListener;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.core.PeerStatus;
+import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.core.Vetoes;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Clock;
@@ -56,12 +57,14 @@ import org.tallystick.consensus.health.Shortage;
 import org.tallystick.consensus.health.ShutdownProgress;
 import org.tallystick.consensus.health.Strain;
 import org.tallystick.consensus.health.UsualDelay;
+import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.intake.Backlog;
 import org.tallystick.consensus.intake.BadSignatures;
 import org.tallystick.consensus.intake.DeferredProposals;
 import org.tallystick.consensus.intake.DiskShares;
+import org.tallystick.consensus.intake.Prefetch;
 import org.tallystick.consensus.intake.Proposer;
 import org.tallystick.consensus.intake.RateQuotas;
 import org.tallystick.consensus.intake.RelaySender;
@@ -95,7 +98,6 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
-import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -120,6 +122,7 @@ public final class Replica {
 
     // Health.
     private final SendInterval sendInterval;
+    private final Waves waves;
     private final DiskState disk;
     private final FlushTimer flushes;
     private final Strain strain;
@@ -142,6 +145,7 @@ public final class Replica {
     private final RelaySender relays;
     private final Requests requests;
     private final RequestTimers requestTimers;
+    private final Prefetch prefetch;
     private final Proposer proposer;
     private final DeferredProposals deferred;
     private final BadSignatures badSignatures;
@@ -189,9 +193,10 @@ public final class Replica {
                 new LostGovernance(seat, partitions.catalog(), core.recovery().governanceLostIn());
 
         sendInterval = new SendInterval(tuning.paceMicros());
+        waves = new Waves(clock, seat.member(), sendInterval::micros);
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
-        flushes = new FlushTimer(clock, core, disk, strain, sendInterval);
+        flushes = new FlushTimer(clock, core, disk, strain, waves);
         var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
@@ -206,7 +211,7 @@ public final class Replica {
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
-        relays = new RelaySender(env, sendInterval, lanes);
+        relays = new RelaySender(env, waves, lanes);
         requests = new Requests(
                 env,
                 partitions,
@@ -239,8 +244,9 @@ public final class Replica {
                 checkpointSchedule,
                 requests,
                 pacemaker);
-        proposer =
-                new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval, lanes);
+        prefetch = new Prefetch(partitions, requests, timeout);
+        proposer = new Proposer(
+                env, core, backlogs, requests, prefetch, checkpointSchedule, pacemaker, disk, waves, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
@@ -297,7 +303,7 @@ public final class Replica {
     private void takeSubmissions() {
         boolean isJustBack =
                 governanceFetcher != null && governanceFetcher.parentCheck().isJustBack();
-        prefetchFor(submissions);
+        prefetch.forAdding(submissions);
         for (AuthenticSlice slice : submissions) {
             if (peers.standing() == Standing.CURRENT && !isJustBack) {
                 requests.add(slice, env.self());
@@ -306,14 +312,6 @@ public final class Replica {
             }
         }
         submissions.clear();
-    }
-
-    private void prefetchFor(List<AuthenticSlice> slices) {
-        if (slices.size() > 1) {
-            var contents = new ArrayList<Slice>(slices.size());
-            slices.forEach(slice -> contents.add(slice.submission().slice()));
-            core.prefetchFor(contents);
-        }
     }
 
     /** Messages about a partition that is not known here are dropped. Their senders repeat what matters. */
@@ -330,7 +328,7 @@ public final class Replica {
         badSignatures.raise(inspected);
         switch (inspected.message()) {
             case Relay relay -> {
-                prefetchFor(inspected.slices());
+                prefetch.forAdding(inspected.slices());
                 inspected.slices().forEach(slice -> requests.add(slice, sender));
                 if (!relay.isLate()) {
                     Consumer<Partition> onRelayed = pacemaker::onRelayed;
@@ -341,6 +339,7 @@ public final class Replica {
             case BadSignature _ -> {}
             case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {
+                proposer.onPeersProposal(sender);
                 catchUp.onProposal(proposal);
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
                 Bundle bundle = proposal.bundle();
@@ -497,9 +496,20 @@ public final class Replica {
         long next = Math.min(nextTickAt(), proposer.nextProposalAt());
         next = Math.min(next, relays.sendIfDue());
         next = Math.min(next, flushes.flushIfDue());
+        next = Math.min(next, waves.slicesWaitUntil());
         sendInterval.onTurnEnded(next);
         strain.onTurnEnded(next);
         return next;
+    }
+
+    /** True if the next turn is due within one wave's interval, and no slice that arrives meanwhile could go on any sooner. */
+    public boolean isBetweenWaves() {
+        return waves.slicesWaitUntil() != Long.MAX_VALUE;
+    }
+
+    /** See {@link Core#isSettled}. */
+    public boolean isSettled(Statement.Vote vote) {
+        return core.isSettled(vote);
     }
 
     private long nextTickAt() {
@@ -876,8 +886,18 @@ public final class Replica {
         }
 
         @Override
-        public long prefetch(Partition partition) {
-            return timeout.timesOf(partition).prefetch() + requests.prefetch(partition);
+        public void beforePreparing(Proposal proposal) {
+            prefetch.forPreparing(proposal);
+        }
+
+        @Override
+        public void beforeVoting(@Nullable Slot[] slots) {
+            prefetch.forVoting(slots);
+        }
+
+        @Override
+        public void beforeCertifying(@Nullable Slot[] slots) {
+            prefetch.forCertifying(slots);
         }
 
         @Override

@@ -2,6 +2,7 @@ package org.tallystick.consensus.intake;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -17,7 +18,7 @@ import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.PerPartition;
-import org.tallystick.consensus.health.SendInterval;
+import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.governance.Enactment;
@@ -25,10 +26,8 @@ import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.rate.TokenBucket;
 import org.tallystick.ledger.roster.Seat;
 
 /** The leader's part: closes a batch for each partition that has something waiting, and proposes them as one bundle. */
@@ -45,6 +44,7 @@ public final class Proposer {
     private final Partitions partitions;
     private final PerPartition<Backlog> backlogs;
     private final Requests requests;
+    private final Prefetch prefetch;
     private final CheckpointSchedule checkpointSchedule;
     private final Pacemaker pacemaker;
     private final DiskState disk;
@@ -52,19 +52,24 @@ public final class Proposer {
     /** Ready but for {@link Core#ensureViewSigned}. */
     private final List<Partition> unsynced = new ArrayList<>();
 
-    private final TokenBucket bucket;
+    private final Waves waves;
     private final LaneQueues lanes;
     private final long windowBytes;
+    private final RoutineCheckpoints routine;
+
+    /** True if the last proposal had no room for all that waited. The rest follows at once. */
+    private boolean hasOverflowed;
 
     public Proposer(
             Environment env,
             Core core,
             PerPartition<Backlog> backlogs,
             Requests requests,
+            Prefetch prefetch,
             CheckpointSchedule checkpointSchedule,
             Pacemaker pacemaker,
             DiskState disk,
-            SendInterval sendInterval,
+            Waves waves,
             LaneQueues lanes) {
         this.env = env;
         this.lanes = lanes;
@@ -72,20 +77,40 @@ public final class Proposer {
         this.partitions = core.partitions();
         this.backlogs = backlogs;
         this.requests = requests;
+        this.prefetch = prefetch;
         this.checkpointSchedule = checkpointSchedule;
         this.pacemaker = pacemaker;
         this.disk = disk;
-        this.bucket = new TokenBucket(sendInterval::micros, 2);
+        this.waves = waves;
+        this.routine = new RoutineCheckpoints(env.clock(), this::makeReady);
         this.windowBytes = Rounds.windowBytes(env.tuning().uncertifiedBytes());
     }
 
     public void consider(Partition partition) {
-        if (partition.mayPropose()
-                && partition.isKnownToAQuorum()
-                && !backlogs.of(partition).isReady
-                && (hasRecordsToPropose(partition)
-                        || partition.inherited() != null
-                        || checkpointSchedule.mayPropose(partition, partitions.governanceHeightToPropose()))) {
+        if (!partition.mayPropose() || !partition.isKnownToAQuorum() || backlogs.of(partition).isReady) {
+            return;
+        }
+        if (hasRecordsToPropose(partition)
+                || partition.inherited() != null
+                || takesCheckpointNow(partition, partitions.governanceHeightToPropose(), false)) {
+            makeReady(partition);
+        }
+    }
+
+    /** One that nobody waits for is put off until its turn. */
+    private boolean takesCheckpointNow(Partition partition, long governanceHeight, boolean isItsTurn) {
+        if (!checkpointSchedule.mayPropose(partition, governanceHeight)) {
+            return false;
+        }
+        boolean isPutOff = !isItsTurn && checkpointSchedule.isRoutine(partition);
+        if (isPutOff) {
+            routine.add(partition);
+        }
+        return !isPutOff;
+    }
+
+    private void makeReady(Partition partition) {
+        if (!backlogs.of(partition).isReady) {
             backlogs.of(partition).isReady = true;
             ready.add(partition);
         }
@@ -96,15 +121,29 @@ public final class Proposer {
         unsynced.clear();
     }
 
-    /** Proposes at once after a quiet spell, and otherwise at the set pace. */
+    /** Proposes at once after a quiet spell, and otherwise with the next wave. */
     public void proposeIfDue() {
-        if (env.now() >= nextProposalAt()) {
+        routine.releaseIfDue();
+        if (env.now() >= readyDueAt()) {
+            routine.releaseSome();
             propose();
         }
     }
 
     public long nextProposalAt() {
-        return ready.isEmpty() || !canPropose() ? Long.MAX_VALUE : Math.max(env.now(), bucket.nextAt());
+        return Math.min(readyDueAt(), routine.dueAt());
+    }
+
+    private long readyDueAt() {
+        if (ready.isEmpty() || !canPropose()) {
+            return Long.MAX_VALUE;
+        }
+        return hasOverflowed ? env.now() : waves.nextProposalAt();
+    }
+
+    public void onPeersProposal(int member) {
+        waves.onProposal(member);
+        routine.onPeersProposal();
     }
 
     /**
@@ -119,7 +158,7 @@ public final class Proposer {
 
     private boolean hasRecordsToPropose(Partition partition) {
         return backlogs.of(partition).drainedAt != partition.chain.rewinds()
-                && !backlogs.of(partition).queues().isEmpty()
+                && !backlogs.of(partition).isEmpty()
                 && !core.checkpoints().isResuming(partition)
                 && disk.space().takesSlicesFor(partition.id);
     }
@@ -128,10 +167,23 @@ public final class Proposer {
         return core.hasRoomToPropose(windowBytes) && !disk.isBehind();
     }
 
+    private void prefetchReady() {
+        var slices = new ArrayList<Slice>(Math.min(ready.size(), Limits.MAX_BUNDLE_LEAVES));
+        for (Iterator<Partition> next = ready.iterator();
+                next.hasNext() && slices.size() < Limits.MAX_BUNDLE_LEAVES; ) {
+            PublisherQueue queue = backlogs.of(next.next()).first();
+            if (queue != null) {
+                slices.add(queue.first().content());
+            }
+        }
+        prefetch.forJudging(slices);
+    }
+
     private void propose() {
+        prefetchReady();
         var entries = new ArrayList<Proposal.Entry>();
         var withMore = new ArrayList<Partition>();
-
+        hasOverflowed = false;
         int bytes = 0;
         while (!ready.isEmpty()
                 && entries.size() < Limits.MAX_BUNDLE_LEAVES
@@ -145,7 +197,6 @@ public final class Proposer {
             Proposal.Entry entry = partition.mayPropose() ? nextEntry(partition) : null;
             if (entry != null) {
                 entries.add(entry);
-
                 bytes += entry.batch().sizeBytes();
                 if (entry.authenticators().isEmpty() || hasRecordsToPropose(partition)) {
                     withMore.add(partition);
@@ -153,7 +204,8 @@ public final class Proposer {
             }
         }
         if (!entries.isEmpty()) {
-            bucket.spend(env.now());
+            hasOverflowed |= !ready.isEmpty();
+            waves.onProposal(env.self());
             core.propose(entries);
             withMore.forEach(Partition::markChanged);
             lanes.onProposed(bytes);
@@ -190,7 +242,7 @@ public final class Proposer {
         int epoch = core.epochs().at(governanceHeight);
         int level = partitions.catalog().levelFor(partition.id, governanceHeight);
         long checkpointMillis = core.checkpoints().timeFor(partition, env.wallMillis());
-        Checkpoint checkpoint = checkpointSchedule.mayPropose(partition, governanceHeight)
+        Checkpoint checkpoint = takesCheckpointNow(partition, governanceHeight, routine.takeTurn(partition))
                 ? core.checkpoints()
                         .next(
                                 partition,
@@ -250,8 +302,8 @@ public final class Proposer {
         long governanceHeight = governanceHeightFor(partition);
         Sequences.Trial trial =
                 sequences.trial(Math.max(env.wallMillis(), partition.chain.tipMillis()), governanceHeight);
-        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
-            SequenceState state = sequences.atTip(queue.first().content().rowKey());
+        for (PublisherQueue queue : backlogs.of(partition)) {
+            SequenceState state = sequences.atTip(queue.rowKey);
             PublisherQueue.Request next;
             while ((next = queue.at(state.nextSequence())) != null && state.isFollowedBy(next.content())) {
                 if (!partitions.rights().allows(partition.restrictedTopic(), next.content(), governanceHeight)
@@ -265,8 +317,8 @@ public final class Proposer {
                         && (bytes > BATCH_BYTES
                                 || chosen.size() == Limits.MAX_BATCH_SLICES
                                 || mustBeApart(chosen.getFirst(), next.submission()))) {
-                    chosen.forEach(served ->
-                            sendToBack(partition, served.slice().publisher().rowOwner()));
+                    chosen.forEach(served -> sendToBack(partition, served.slice()));
+                    hasOverflowed = true;
                     return chosen;
                 }
                 chosen.add(next.submission());
@@ -285,8 +337,10 @@ public final class Proposer {
         return Enactment.isBarrier(one.slice()) || Enactment.isBarrier(other.slice());
     }
 
-    private void sendToBack(Partition partition, PublisherId publisher) {
+    private void sendToBack(Partition partition, Slice served) {
         Backlog backlog = backlogs.of(partition);
-        backlog.add(publisher, Objects.requireNonNull(backlog.queues().get(publisher)));
+        PublisherQueue queue = Objects.requireNonNull(backlog.queueFor(served));
+        backlog.remove(queue);
+        backlog.add(queue);
     }
 }

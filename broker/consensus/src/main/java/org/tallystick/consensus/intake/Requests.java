@@ -30,6 +30,9 @@ import org.tallystick.ledger.wire.Refusal;
 
 /** Keeps publishers' slices from their arrival until their certificate, and gets them to the leader. */
 public final class Requests {
+    /** See {@link #prefetch}. */
+    static final int PREFETCH_DEPTHS = 3;
+
     private static final long MAX_EARLY_BYTES_PER_PEER = 8L * Limits.MIB;
 
     private final Environment env;
@@ -158,8 +161,7 @@ public final class Requests {
 
     private void queue(Partition partition, PublisherQueue.Request request, boolean isNext) {
         Slice slice = request.content();
-        PublisherQueue queue =
-                backlogs.of(partition).queues().get(slice.publisher().rowOwner());
+        PublisherQueue queue = backlogs.of(partition).queueFor(slice);
         PublisherQueue.Request rival = queue == null ? null : queue.at(slice.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
@@ -186,8 +188,8 @@ public final class Requests {
         }
         boolean beginsTurn = queue == null || (rival == null && isNext);
         if (queue == null) {
-            queue = new PublisherQueue(partition);
-            backlogs.of(partition).add(slice.publisher().rowOwner(), queue);
+            queue = new PublisherQueue(partition, slice);
+            backlogs.of(partition).add(queue);
             mayHaveSlices.set(partition.index);
         } else if (rival != null) {
             release(rival);
@@ -305,10 +307,7 @@ public final class Requests {
      */
     boolean dropUnsigned(Partition partition, int issuer) {
         boolean hadSlices = false;
-        for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues().values().iterator();
-                queues.hasNext(); ) {
-            PublisherQueue queue = queues.next();
+        for (PublisherQueue queue : backlogs.of(partition)) {
             if (queue.first().issuer() != issuer) {
                 continue;
             }
@@ -321,7 +320,7 @@ public final class Requests {
                 }
             }
             if (queue.isEmpty()) {
-                queues.remove();
+                backlogs.of(partition).remove(queue);
             }
         }
         return hadSlices;
@@ -355,10 +354,7 @@ public final class Requests {
 
     private boolean drop(Partition partition, Predicate<PublisherQueue.Request> isUnwanted, Refusal reason) {
         boolean hadAny = false;
-        for (Iterator<PublisherQueue> queues =
-                        backlogs.of(partition).queues().values().iterator();
-                queues.hasNext(); ) {
-            PublisherQueue queue = queues.next();
+        for (PublisherQueue queue : backlogs.of(partition)) {
             for (PublisherQueue.Request request : queue.all()) {
                 if (isUnwanted.test(request)) {
                     hadAny = true;
@@ -368,7 +364,7 @@ public final class Requests {
                 }
             }
             if (queue.isEmpty()) {
-                queues.remove();
+                backlogs.of(partition).remove(queue);
                 partition.markChanged();
             }
         }
@@ -414,23 +410,31 @@ public final class Requests {
         Backlog backlog = backlogs.of(partition);
         for (int i = 0; i < batches.size(); i++) {
             Batch batch = batches.get(i);
-            for (int index = 0; index < batch.sliceCount() && !backlog.queues().isEmpty(); index++) {
+            for (int index = 0; index < batch.sliceCount() && !backlog.isEmpty(); index++) {
                 Slice slice = batch.slice(index);
-                PublisherQueue queue = backlog.queues().get(slice.publisher().rowOwner());
+                PublisherQueue queue = backlog.queueFor(slice);
                 if (queue != null) {
                     dropPassed(partition, queue, slice);
                 }
             }
         }
-        mayHaveSlices.set(partition.index, !backlog.queues().isEmpty());
+        mayHaveSlices.set(partition.index, !backlog.isEmpty());
         partition.markChanged();
     }
 
-    /** Only brings the start of what {@link #onCertified} needs into the processor's cache. The result means nothing. */
-    public long prefetch(Partition partition) {
-        return mayHaveSlices.get(partition.index)
-                ? backlogs.of(partition).queues().size()
-                : 0;
+    /** Only brings the partition's first waiting slice into the processor's cache, one depth after another. The result means nothing. */
+    long prefetch(Partition partition, int depth) {
+        if (!mayHaveSlices.get(partition.index)) {
+            return 0;
+        }
+        Backlog backlog = backlogs.of(partition);
+        PublisherQueue queue = depth == 0 ? null : backlog.first();
+        if (queue == null) {
+            return backlog.drainedAt;
+        }
+        return depth == 1
+                ? queue.since + queue.relayedAt
+                : queue.rowKey.idLow() + queue.first().firstSequence();
     }
 
     /**
@@ -438,9 +442,8 @@ public final class Requests {
      * keep them out for ever by making its followers jump (P6).
      */
     public void reconsider(Partition partition) {
-        for (PublisherQueue queue : List.copyOf(backlogs.of(partition).queues().values())) {
-            PublisherId publisher = queue.first().content().publisher();
-            SequenceState state = partition.chain.sequences().certified(publisher.rowKey());
+        for (PublisherQueue queue : backlogs.of(partition)) {
+            SequenceState state = partition.chain.sequences().certified(queue.rowKey);
             PublisherQueue.Request first = queue.first();
             for (PublisherQueue.Request request : queue.all()) {
                 if (state.hasPassed(request.content())) {
@@ -452,7 +455,7 @@ public final class Requests {
                 }
             }
             if (queue.isEmpty()) {
-                backlogs.of(partition).remove(publisher.rowOwner());
+                backlogs.of(partition).remove(queue);
                 waiting.remove(queue);
                 continue;
             }
@@ -484,7 +487,7 @@ public final class Requests {
             }
         }
         if (queue.isEmpty()) {
-            backlogs.of(partition).remove(logged.publisher().rowOwner());
+            backlogs.of(partition).remove(queue);
         } else if (!isLocal(queue.first())) {
             passOn(queue);
         }
@@ -502,7 +505,7 @@ public final class Requests {
     }
 
     void includeInherited(Partition partition) {
-        backlogs.of(partition).queues().values().forEach(waiting::includeInherited);
+        backlogs.of(partition).forEach(waiting::includeInherited);
     }
 
     /** True if nothing but the leader keeps its first slice out of the log. */
@@ -549,7 +552,7 @@ public final class Requests {
 
     long findOldestLoggable(Partition partition) {
         long oldest = Clock.NEVER;
-        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
+        for (PublisherQueue queue : backlogs.of(partition)) {
             if ((oldest == Clock.NEVER || queue.since < oldest) && isLoggable(queue)) {
                 oldest = queue.since;
             }
@@ -644,8 +647,9 @@ public final class Requests {
      */
     public long longestWaitMicros() {
         long longest = 0;
-        for (Partition partition : partitions.all()) {
-            for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
+        for (int i = mayHaveSlices.nextSetBit(0); i >= 0; i = mayHaveSlices.nextSetBit(i + 1)) {
+            Partition partition = partitions.all().get(i);
+            for (PublisherQueue queue : backlogs.of(partition)) {
                 if (env.since(queue.since) > longest && isNext(partition, queue.first())) {
                     longest = env.since(queue.since);
                 }
@@ -655,12 +659,12 @@ public final class Requests {
     }
 
     public void onRenewed(Partition partition) {
-        backlogs.of(partition).queues().values().forEach(queue -> waiting.onRenewed(queue, env.now()));
+        backlogs.of(partition).forEach(queue -> waiting.onRenewed(queue, env.now()));
     }
 
     public void onNewLeader(Partition partition) {
         backlogs.of(partition).hasNewLeader = true;
-        backlogs.of(partition).queues().values().forEach(waiting::remove);
+        backlogs.of(partition).forEach(waiting::remove);
         windows.onNewLeader();
     }
 
@@ -671,7 +675,7 @@ public final class Requests {
             return;
         }
         backlog.hasNewLeader = false;
-        for (PublisherQueue queue : backlogs.of(partition).queues().values()) {
+        for (PublisherQueue queue : backlogs.of(partition)) {
             queue.shownAt = Clock.NEVER;
             queue.resentAt = Clock.NEVER;
             sendLocal(partition.leader(), queue);

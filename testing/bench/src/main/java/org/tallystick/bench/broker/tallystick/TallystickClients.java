@@ -19,7 +19,9 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.config.MemberSecret;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -28,6 +30,7 @@ import org.tallystick.ledger.governance.FoundingLimits;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
@@ -41,10 +44,13 @@ final class TallystickClients implements BenchClients {
     private static final double BUSY_SHARE_OF_A_GROUP = 0.1;
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
+    private static final long ROOM_FOR_GRANTS_BYTES = 64L * Limits.MIB;
+
     private final ExchangeFolder exchange;
     private final Options options;
     private final ClientOptions clientOptions;
     private final ClientRuntime runtime;
+    private final ReceiptOpener opener = new ReceiptOpener();
     private final MoveLog moves = new MoveLog();
     private final PartitionNumbers partitionNumbers;
 
@@ -69,6 +75,12 @@ final class TallystickClients implements BenchClients {
 
     @Override
     public void createTopics() throws IOException, InterruptedException {
+        if (options.encrypted()) {
+            announceKeys();
+            enact(exchange.roster().memberNames().stream()
+                    .<Change>map(name -> new SetLimit(Limit.GOVERNANCE_BYTES, name, ROOM_FOR_GRANTS_BYTES))
+                    .toList());
+        }
         // One member owns as many as its limits allow, and then the next.
         long maxPartitions = FoundingLimits.of(Limit.PARTITIONS, exchange.roster())
                 * exchange.roster().groups().size();
@@ -88,6 +100,28 @@ final class TallystickClients implements BenchClients {
         raiseBudgets();
     }
 
+    private void announceKeys() {
+        try (TallyClient client = connect(new Identity("announcer", 0), clientOptions)) {
+            for (int member = 0; member < exchange.size(); member++) {
+                client.governance()
+                        .announce(MemberSecret.announcement(
+                                exchange.roster().exchange(),
+                                exchange.roster().memberName(member),
+                                List.of(exchange.authority(member))))
+                        .join();
+            }
+        }
+    }
+
+    private CreateTopic commandFor(TopicSpec topic) {
+        var command = new CreateTopic(topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic));
+        return options.encrypted()
+                ? command.with(new Access(
+                                AppSet.EVERYONE, AppSet.of(exchange.roster().memberNames())))
+                        .encrypted()
+                : command.with(Access.OPEN);
+    }
+
     /** As the members would: they vote for more publisher IDs in the topics whose publishers may not fit the usual budget. */
     private void raiseBudgets() throws IOException, InterruptedException {
         // Homes are drawn at random, so in a small topic one member may have all the publishers. In a large one it has
@@ -105,11 +139,7 @@ final class TallystickClients implements BenchClients {
     private void enact(List<Change> changes) throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity(Courier.NAME, 0), clientOptions)) {
             Decision decision = client.governance()
-                    .propose(
-                            exchange.authority(0),
-                            "Room for the workload's publishers",
-                            Governance.USUAL_VALIDITY,
-                            changes)
+                    .propose(exchange.authority(0), "Room for the workload", Governance.USUAL_VALIDITY, changes)
                     .get();
             for (int member = 1; decision.state() == Decision.State.OPEN; member++) {
                 decision = client.governance()
@@ -117,19 +147,17 @@ final class TallystickClients implements BenchClients {
                         .get();
             }
             if (decision.state() != Decision.State.ENACTED) {
-                throw new IOException("The budgets of publisher IDs could not be raised: " + decision);
+                throw new IOException("The limits could not be raised: " + decision);
             }
         } catch (ExecutionException e) {
-            throw new IOException("The budgets of publisher IDs could not be raised: " + e.getCause(), e);
+            throw new IOException("The limits could not be raised: " + e.getCause(), e);
         }
     }
 
     private void createTopics(List<TopicSpec> topics, int owner) throws IOException, InterruptedException {
         try (TallyClient client = connect(new Identity("topic-creator", owner), clientOptions)) {
             List<CompletableFuture<TopicCreation>> creations = topics.stream()
-                    .map(topic -> client.createTopic(new CreateTopic(
-                                    topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))
-                            .with(Access.OPEN)))
+                    .map(topic -> client.createTopic(commandFor(topic)))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
                 TopicSpec wanted = topics.get(i);
@@ -169,10 +197,14 @@ final class TallystickClients implements BenchClients {
         TallyClient client = connect(identity, clientOptions);
         // A named ID, because workloads send messages again under their sequence numbers.
         var publisher = new TallystickPublisher(
+                opener,
                 client.newPublisher(
                         PublisherOptions.DEFAULT.withInstance(0).withBufferBytes(options.publisherBufferBytes())),
                 topic);
-        return client.prepareToPublish(topic.name()).thenApply(_ -> publisher);
+        return client.prepareToPublish(topic.name())
+                .thenCompose(_ ->
+                        options.encrypted() ? opener.load(client, exchange) : CompletableFuture.completedFuture(null))
+                .thenApply(_ -> publisher);
     }
 
     @Override
