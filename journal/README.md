@@ -177,8 +177,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-replicas-cache-misses](the-replicas-cache-misses.md) | A round's partitions are prefetched together. The thread is still far from its target. | Amended by [a-bundle-at-a-time](a-bundle-at-a-time.md) |
 | [a-bundle-at-a-time](a-bundle-at-a-time.md) | A round goes through one phase at a time, and a partition is looked at again only where work waits. | Holds |
 | [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) and [one-frame-for-a-wave](one-frame-for-a-wave.md) |
-| [one-frame-for-a-wave](one-frame-for-a-wave.md) | A client gets a wave's proofs in one frame, at once, with each bundle's votes once. | |
-| [watches-for-idle-subscribers](watches-for-idle-subscribers.md) | Standbys tell a subscriber when its partitions grow, instead of being asked. | |
+| [one-frame-for-a-wave](one-frame-for-a-wave.md) | A client gets a wave's proofs in one frame, at once, with each bundle's votes once. | Holds |
+| [watches-for-idle-subscribers](watches-for-idle-subscribers.md) | Standbys tell a subscriber when its partitions grow, instead of being asked. | Holds |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |
 | [long-histories-measured](long-histories-measured.md) | How catching up and retention fare with long histories. | Amended by [catching-up-in-the-client](catching-up-in-the-client.md) |

@@ -23,7 +23,7 @@ class AlarmOrderTest {
         for (long now = 0; now < 5_000; ) {
             for (int i = random.nextInt(12); i > 0; i--) {
                 int number = random.nextInt(alarms.size());
-                long delay = 1 + random.nextInt(30);
+                long delay = 1L + random.nextInt(30);
                 if (random.nextInt(4) == 0) {
                     alarms.get(number).cancel();
                     dueByNumber.remove(number);
