@@ -30,11 +30,16 @@ There are 0.9 batches a message, and each had four steps. Every step went throug
 | A partition's line of publishers runs through its queues, and low partition IDs are found in an array | 6.0 | 5.8 |
 | The last two together, with waves | 4.6 | 4.2 |
 | All of these and waves, against the code before any | 9.6 | 4.2 |
+| The same with a retention of 30 days, which it was not tuned on | 8.3 | 3.6 |
+| The same with all messages in 15 partitions | 3.0 | 1.4 |
 | The JVM's default limits on inlining, in place of ours. It was not taken up, as the two windows disagreed by as much. | 6.4 | 5.9 |
 
-With all messages in 15 partitions, at 0.1 batches a message, it took 2.3 before waves. **The aim of 3.5 was missed in this benchmark,** whose seven replicas and their hashing share one core's cache.
+**The aim of 3.5 was missed in this benchmark,** whose seven replicas and their hashing share one core's cache.
 Before waves, and out of 6.2: 2.1 went to certifying, 1.5 to preparing, 1.0 to proposing, timers and follow-ups, 0.6 to taking slices in, 0.5 to COMMIT and ATTEST, and the rest to each bundle's votes.
 About a third of it is prefetching, which is the wait for memory. The largest single item is the hash that a batch adds to its partition's history, at 0.25 with its misses.
+
+Whether a slice can be logged is now said by `Partitions.mayLog`, for its rights and its signature, and by `Sequences.Trial`, for its turn. Homes, leaders, voters and the timers call both.
+The replica, serving, the store and the console still keep a catalog each.
 
 ## Options that were not built
 
