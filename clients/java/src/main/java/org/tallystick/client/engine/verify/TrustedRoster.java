@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,10 +45,11 @@ public final class TrustedRoster {
     private Roster roster;
     private Verifier verifier;
 
-    // The run of partitions that was last asked about. Every proof is, and most clients keep to one topic.
-    private int hostedFrom;
-    private int hostedTo;
-    private int hostOfThose;
+    /**
+     * The confirmed hosts that were last asked for, since every proof asks and the topics are cold by then. Each entry is a partition above its
+     * group, in the place that the partition's low bits name. No topic has partition 0.
+     */
+    private final long[] hostsFound = new long[64];
 
     /** @param latest gives a later roster than its argument, if a connection has brought proof of one */
     public TrustedRoster(
@@ -104,7 +106,7 @@ public final class TrustedRoster {
     /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
     public void learnHosts(TopicLayout topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
-        hostedFrom = hostedTo;
+        Arrays.fill(hostsFound, 0);
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
@@ -122,24 +124,15 @@ public final class TrustedRoster {
 
     /** -1 if it has not been told of the partition's topic. */
     private int hostOf(int partition) {
-        if (partition >= hostedFrom && partition < hostedTo) {
-            return hostOfThose;
+        int place = partition & (hostsFound.length - 1);
+        if (partition > 0 && hostsFound[place] >>> Integer.SIZE == partition) {
+            return (int) hostsFound[place];
         }
         int confirmed = hostAmong(topicsByFirstPartition, partition);
         if (confirmed >= 0) {
-            noteHost(partition, confirmed);
+            hostsFound[place] = (long) partition << Integer.SIZE | confirmed;
         }
         return confirmed >= 0 ? confirmed : hostAmong(unconfirmedTopics, partition);
-    }
-
-    private void noteHost(int partition, int group) {
-        TopicLayout topic = topicsByFirstPartition.floorEntry(partition).getValue();
-        if (topic.groups().size() == 1) {
-            Integer next = topicsByFirstPartition.higherKey(partition);
-            hostedFrom = topic.firstPartition();
-            hostedTo = Math.min(hostedFrom + topic.partitionCount(), next == null ? Integer.MAX_VALUE : next);
-            hostOfThose = group;
-        }
     }
 
     private static int hostAmong(NavigableMap<Integer, TopicLayout> topics, int partition) {
