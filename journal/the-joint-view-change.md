@@ -35,3 +35,17 @@ A lying leader can leave a lock in each of its partitions, or ask for the locks 
   The liar now starts from its quietest partitions, which it used never to lose, and their slices are too rare to be late at f + 1 homes at once. So a member that has just served a sentence is sentenced again by each home alone.
 - That the tests of view changes would fail if they no longer tested anything. Several only delayed or counted `NewView`s, and passed with none. They now force the long way, or count both.
   The lying leaders likewise had no `NewView` to lie about, and now ask for the locks.
+
+**The targets are not shown to be met.** The one comparison on pinned nodes, at 25,000 messages a second, ran while the machine's host was overloaded: its cores waited 200 to 1,150 s in each run, where 2 to 19 is usual.
+The first pair of runs collapsed on both sides. These are the other two of each, and the newer code also has waves and the clients' quicker move.
+
+| | Before | Now |
+|---|---|---|
+| The calm p99, ms | 49, 50 | 190, 356 |
+| The slowest message with one frozen, ms | 655, 3,049 | 850, 2,137 |
+| With two frozen, ms | 704, 6,198 | 500, 498 |
+| Seconds from the start until all are served, after a power cut | 12.8, 10.9 | 14.5, 8.5 |
+
+The worse calm was not told apart from the host, so this must be run again. No leader was replaced without a fault in those runs.
+In the runs on twelve cores a freeze cost 330 to 440 ms, and a power cut 11 s, of which about 5 passed before a node listened.
+Not done: 42,000 partitions and `stairs.yaml` were not run, a waking node still works through what was queued for it, and `Lateness` still has its own measure of silence.
