@@ -38,6 +38,10 @@ There are 0.9 batches a message, and each had four steps. Every step went throug
 Before waves, and out of 6.2: 2.1 went to certifying, 1.5 to preparing, 1.0 to proposing, timers and follow-ups, 0.6 to taking slices in, 0.5 to COMMIT and ATTEST, and the rest to each bundle's votes.
 About a third of it is prefetching, which is the wait for memory. The largest single item is the hash that a batch adds to its partition's history, at 0.25 with its misses.
 
+**On real nodes the gain is far smaller.** On an idle machine of 32 cores, at 50,000 a second, the thread took 8.1 µs a message, with waves and all other changes of that time. The 10.6 came from a profile on another machine, so the two compare only roughly.
+The benchmark leaves out the hand-off to serving, the tracer, status reports, signed standings, and waking this thread and others. It also decodes batches on the core that reads them. How the 4 µs divide among those was not measured:
+the one profile that was taken, at 17,500 a second on 12 cores, fell seconds behind and shows nothing. That profile, on an idle machine, is the next step.
+
 Whether a slice can be logged is now said by `Partitions.mayLog`, for its rights and its signature, and by `Sequences.Trial`, for its turn. Homes, leaders, voters and the timers call both.
 The replica, serving, the store and the console still keep a catalog each.
 
