@@ -1,6 +1,6 @@
 # NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target
 
-It ended with [waves](../waves.md): seeds 1 to 13 then all met the target. Its cause was never proven. It was a matter of speed, and broke none of P1 to P10.
+This is open. It is a matter of speed, and breaks none of P1 to P10.
 
 **How it shows.** The story `cut` allows a p99 of three times that of the calm. It met that at e44506e5 with three of four seeds, and after the first fixes with none.
 
@@ -15,9 +15,9 @@ It ended with [waves](../waves.md): seeds 1 to 13 then all met the target. Its c
 **Likely cause.** Since [CON-2](bug-con-2.md), a peer's inbox owes all the processor time that its messages took. Members that are cut off from a leader get its batches
 in large replies from others, and those probably now wait longer for their next turn. The scatter between seeds is as large as the effect, so this is not shown.
 
-**Why it stayed open.** With the old cap the test's own seed passes, but three of six seeds still miss, and one liar could again hold the replica's thread. So the fix stays.
+**Why it is open.** With the old cap the test's own seed passes, but three of six seeds still miss, and one liar could again hold the replica's thread. So the fix stays.
 
 **Later.** Other fixes changed the messages, and seeds 1 to 6 then gave 145, 499, 172, 212, 190 and 187 ms, against limits of 190, 197, 175, 205, 201 and 176. So three of six miss.
 The 499 ms is not explained. It is the same without the fix for [NEW-PROGRESS-12](bug-new-progress-12.md).
 
-**Test.** `StoriesTest#cut` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `cutWithEverySeed` plays seeds 2 to 13 until one misses the p99.
+**Test.** `StoriesTest#cut` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `cutWithEverySeed` plays seeds 2 to 13 until one misses the p99, and is marked as a known bug.

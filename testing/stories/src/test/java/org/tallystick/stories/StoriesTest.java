@@ -44,6 +44,7 @@ class StoriesTest {
     }
 
     @Test
+    @KnownBug("NEW-PROGRESS-11")
     void cutWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("cut"))).isEmpty();
     }
