@@ -92,7 +92,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-progress-8](bug-new-progress-8.md) | NEW-PROGRESS-8: a liar can overrun its share of the disks by the locks of the last minutes |
 | [bug-new-progress-9](bug-new-progress-9.md) | NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5 |
 | [bug-new-progress-10](bug-new-progress-10.md) | NEW-PROGRESS-10: liars could depose an honest leader with requests for a checkpoint |
-| [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 was about 15 ms higher than before the fixes, and missed its target |
+| [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
 | [bug-new-progress-12](bug-new-progress-12.md) | NEW-PROGRESS-12: a member that had missed a view change accused the former leader |
 | [bug-new-progress-13](bug-new-progress-13.md) | NEW-PROGRESS-13: a liar could have a leader accused over a slice that it had inherited |
 | [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: liars could have a leader accused by keeping a new topic from it |

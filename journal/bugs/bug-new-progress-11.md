@@ -20,4 +20,6 @@ in large replies from others, and those probably now wait longer for their next 
 **Later.** Other fixes changed the messages, and seeds 1 to 6 then gave 145, 499, 172, 212, 190 and 187 ms, against limits of 190, 197, 175, 205, 201 and 176. So three of six miss.
 The 499 ms is not explained. It is the same without the fix for [NEW-PROGRESS-12](bug-new-progress-12.md).
 
+With [waves](../waves.md) seeds 1 to 13 all met the target, and the mark was taken off. That was luck: after the next changes a seed missed again, with 195 ms against 189.
+
 **Test.** `StoriesTest#cut` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `cutWithEverySeed` plays seeds 2 to 13 until one misses the p99, and is marked as a known bug.

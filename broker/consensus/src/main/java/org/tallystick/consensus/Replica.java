@@ -520,9 +520,11 @@ public final class Replica {
         return core.isSettled(vote);
     }
 
+    /** A heartbeat does not wait for a tick. Peers would take that for usual lateness, and allow a lying leader twice as much. */
     private long nextTickAt() {
         boolean isIdle = requestTimers.isIdle() && !core.hasUntimedRounds();
-        return Math.min(isIdle ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS, peers.nextUpdateAt(tickedAt));
+        long dueAt = Math.min(nextHeartbeatAt, peers.nextUpdateAt(tickedAt));
+        return isIdle ? dueAt : Math.min(dueAt, tickedAt + Timings.TICK_MICROS);
     }
 
     private void tick() {
