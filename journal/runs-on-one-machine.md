@@ -400,3 +400,16 @@ Met in 0 of our 1 runs, at scale 1.
 Met in 1 of our 1 runs.
 
 <!-- To here. -->
+
+## Before and after waves, with the data in memory
+
+With the data in memory, `7179d021` is no faster than `fd4d0370`. They ran in turn, with `./tally bench workloads/peak.yaml --scale 0.2 --client-scale 0.1 --share-verification --skip-read-back --out /dev/shm/out`.
+
+| `peak`, 50,000 a second | `fd4d0370` | `7179d021` |
+|---|---|---|
+| p99 in ms | 3,750†, 62 and 65 | 76†, 98† and 64 |
+| A node's CPU for a message, in µs | 54†, 56 and 56 | 56†, 54† and 57 |
+
+`9ccd9f35` has waves, flat batches, the store's new layout and one frame for a wave. Its runs are in [performance.md](../docs/performance.md#on-one-machine).
+Of a node's 41 µs, the clients' thread took 9.2, the replica's 8.1, incoming data 6.1, votes 6.1, the disk 3.2, the store 2.2, outgoing data 2.1, clients' reads 1.3 and views 1.1.
+A node allocated 5.9 KB for a message, and the clients 31 KB. The stages took 0.3 ms to take in, 7.3 to propose, 3.5 to prepare, 1.3 to commit, 1.3 to certify and 0.9 to acknowledge.
