@@ -115,7 +115,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | **Superseded** by [hedging](hedging.md) |
 | [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Amended by [held-standbys](held-standbys.md) |
-| [held-standbys](held-standbys.md) | A client holds f idle connections, on which it hears that its member is missed. | Holds |
+| [held-standbys](held-standbys.md) | A client holds f idle connections, on which it hears that its member is missed. | Amended by [leaving-a-frozen-member](leaving-a-frozen-member.md) and [a-start-on-one-connection](a-start-on-one-connection.md) |
+| [leaving-a-frozen-member](leaving-a-frozen-member.md) | After a notice a client waits 25 ms for a pong. Four controls that were to go stay. | Holds |
+| [a-start-on-one-connection](a-start-on-one-connection.md) | A client gets the proof of one topic, and a quorum's signed answers through its home. | Holds |
 | [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
 | [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Holds |
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |

@@ -81,7 +81,7 @@ final class TlsKey {
         return claim;
     }
 
-    /** Nobody checks a self-signature, and making one would double what a client's first connection costs it. */
+    /** Nobody checks a self-signature, so a client is spared making one. */
     private static final class NoSignature implements ContentSigner {
         @Override
         public AlgorithmIdentifier getAlgorithmIdentifier() {
