@@ -19,6 +19,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [waves](waves.md) | Proposing in waves, and votes on the replica's thread, were built and lost. Checkpoints that go together are not yet timed. | Holds |
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Replaced by [the-joint-view-change](the-joint-view-change.md) |
 | [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Holds |
+| [a-warm-failover](a-warm-failover.md) | A node renews the views of some new partitions once, so that its first failover runs compiled. | Holds |
 | [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
 | [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Holds |
 | [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Holds |
@@ -88,7 +89,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [syncing-the-journal](syncing-the-journal.md) | The journal reuses its files, and tells a torn write from rot. | Holds |
 | [a-cheaper-store](a-cheaper-store.md) | The store's CPU was cut, and it writes once where sorting does not pay. | Amended by [never-standing-still](never-standing-still.md) and [a-lighter-journal-thread](a-lighter-journal-thread.md) |
 | [packing-the-journal](packing-the-journal.md) | The journal takes fewer bytes for each message. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
-| [a-lighter-journal-thread](a-lighter-journal-thread.md) | Frames are applied in the background, and a busy disk does not sort what expires within minutes. | Holds |
+| [a-lighter-journal-thread](a-lighter-journal-thread.md) | Frames are applied in the background, and a busy disk does not sort what expires within minutes. | Amended by [a-bundle-in-the-journal](a-bundle-in-the-journal.md) |
+| [a-bundle-in-the-journal](a-bundle-in-the-journal.md) | Votes name their bundle, the store works from short notes, and a replay is bounded. | Holds |
 | [never-standing-still](never-standing-still.md) | The appending thread never waits for the sorting of history. | Holds |
 | [cutting-blocks-at-the-trim-point](cutting-blocks-at-the-trim-point.md) | A block is cut, so that a liar cannot choose how much space is wasted. | Holds |
 | [a-full-disk-and-repairs](a-full-disk-and-repairs.md) | What a full disk does, and whom a node asks for a repair. | Amended by [shares-that-come-back](shares-that-come-back.md) |
@@ -125,7 +127,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [producers-without-a-pool](producers-without-a-pool.md) | Kafka producers use publisher IDs that expire. | Holds |
 | [slowing-down-and-not-refusing](slowing-down-and-not-refusing.md) | The gateway reads more slowly when it is short of memory, and sends nothing without a quorum. | Holds |
 | [kafkajs-without-guesses](kafkajs-without-guesses.md) | A pause no longer counts as a lost answer, and what Kafka's own broker does to kafkajs. | Holds |
-| [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Holds |
+| [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
+| [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Holds |
 | [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |
 
 ## The shape of the code
@@ -171,13 +174,15 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [what-the-new-promises-cost](what-the-new-promises-cost.md) | Expiring IDs and shares added 3 to 6 ms to the p99 on a quiet machine. | Holds |
 | [measuring-a-run](measuring-a-run.md) | How the benchmark offers load without fooling itself. | Holds |
 | [running-kafka-beside-it](running-kafka-beside-it.md) | How Kafka is run and tuned for the comparison. | Holds |
-| [when-the-disk-slows-down](when-the-disk-slows-down.md) | One disk cannot take seven copies for long. The problem is still open. | Amended by [never-standing-still](never-standing-still.md), [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [packing-the-journal](packing-the-journal.md) |
+| [when-the-disk-slows-down](when-the-disk-slows-down.md) | One disk cannot take seven copies for long, and nor can it take as much from plain writers. | Amended by [never-standing-still](never-standing-still.md), [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [packing-the-journal](packing-the-journal.md) |
 | [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) | The brokers' profile is flat, and their CPU buys a shorter delay. | Holds |
 | [the-replicas-cost-per-batch](the-replicas-cost-per-batch.md) | A batch costs the replica's thread mostly cache misses. | Amended by [the-replicas-cache-misses](the-replicas-cache-misses.md) |
 | [what-the-restructuring-cost](what-the-restructuring-cost.md) | The restructuring slowed the replica's thread, and little of that has been won back. | Holds |
 | [the-replicas-cache-misses](the-replicas-cache-misses.md) | A round's partitions are prefetched together. The thread is still far from its target. | Amended by [a-bundle-at-a-time](a-bundle-at-a-time.md) |
 | [a-bundle-at-a-time](a-bundle-at-a-time.md) | A round goes through one phase at a time, and a partition is looked at again only where work waits. | Holds |
-| [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) |
+| [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) and [one-frame-for-a-wave](one-frame-for-a-wave.md) |
+| [one-frame-for-a-wave](one-frame-for-a-wave.md) | A client gets a wave's proofs in one frame, at once, with each bundle's votes once. | Holds |
+| [watches-for-idle-subscribers](watches-for-idle-subscribers.md) | Standbys tell a subscriber when its partitions grow, instead of being asked. | Holds |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |
 | [long-histories-measured](long-histories-measured.md) | How catching up and retention fare with long histories. | Amended by [catching-up-in-the-client](catching-up-in-the-client.md) |

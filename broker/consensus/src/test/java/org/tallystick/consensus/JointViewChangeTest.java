@@ -43,6 +43,9 @@ class JointViewChangeTest {
     void twoFrozenLeadersLoseThousandsOfPartitionsAtOnceAndNoLockIsShown() {
         group.createPartitions(6_000);
         trade(SECOND);
+        // One member's earlier pause does not make pauses usual.
+        group.hosts.get(WITNESS).holdsBackUntil = group.now + 500 * MILLISECOND;
+        trade(SECOND);
         group.hosts.forEach(host -> host.sends = sent::add);
 
         group.hosts.get(LEADER).isUp = false;
@@ -65,6 +68,20 @@ class JointViewChangeTest {
         group.runFor(400 * MILLISECOND);
 
         assertThat(group.hosts.get(HOME).replica.views().values()).hasSize(701).containsOnly((long) MEMBERS);
+    }
+
+    @Test
+    void aRehearsalRenewsSomeEmptyPartitionsOfALargeGroupOnce() {
+        group.hosts.forEach(host -> host.replica.rehearseViewChanges());
+        group.createPartitions(7_000);
+        timeToPublish(PARTITION);
+
+        group.runFor(10 * SECOND);
+
+        assertThat(home.replica.views().values()).containsOnly(0L, (long) MEMBERS);
+        assertThat(home.replica.views().values()).filteredOn(view -> view > 0).hasSize(MEMBERS * 800);
+        assertThat(home.replica.viewOf(PARTITION)).isZero();
+        assertThat(home.replica.status().leaderChanges()).isZero();
     }
 
     @Test
