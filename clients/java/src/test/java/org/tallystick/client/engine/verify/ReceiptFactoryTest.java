@@ -1,11 +1,5 @@
 package org.tallystick.client.engine.verify;
 
-import org.tallystick.ledger.proof.ProofCache;
-import org.tallystick.client.model.ClientOptions;
-import org.tallystick.ledger.proof.CertifiedCheckpoint;
-import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.proof.CertifiedHeader;
-import org.tallystick.ledger.governance.PlacementProof;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.SECOND;
 import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
@@ -18,11 +12,17 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.wire.ToNode;
 
 class ReceiptFactoryTest {
@@ -53,24 +53,45 @@ class ReceiptFactoryTest {
     }
 
     @Test
-void aRenewedProofOfTheTopicIsInTheNextReceipt() {
-Receipt first = exchange.await(app.publisher().send(ScriptedExchange.text("first")));
-PlacementProof old = first.provenance().proof();
-CertifiedHeader stating = old.checkpoint().batch();
-BatchHeader was = stating.header();
-var later = new BatchHeader(was.group(), was.level(), was.epoch() + 1, was.partition(), was.height(), was.firstOffset(), was.recordCount(), was.sliceCount(), was.timeMillis(), was.governanceHeight(), was.slicesRoot(), was.parent());
-var renewed = new PlacementProof(old.placement(), old.path(), new CertifiedCheckpoint(old.checkpoint().checkpoint(), new CertifiedHeader(List.of(later), stating.certificate())));
-var receipts = new ReceiptFactory(new TrustedRoster(exchange.log.roster, MemberSet.of(app.identity, ClientOptions.DEFAULT), new ProofCache(64), known -> known, grown -> {}));
-var logged = new LoggedRecord(first.record(), first.path(), first.proof());
-receipts.learn(old);
-assertThat(receipts.make(logged).provenance().proof()).isEqualTo(old);
+    void aRenewedProofOfTheTopicIsInTheNextReceipt() {
+        Receipt first = exchange.await(app.publisher().send(ScriptedExchange.text("first")));
+        PlacementProof old = first.provenance().proof();
+        CertifiedHeader stating = old.checkpoint().batch();
+        BatchHeader was = stating.header();
+        var later = new BatchHeader(
+                was.group(),
+                was.level(),
+                was.epoch() + 1,
+                was.partition(),
+                was.height(),
+                was.firstOffset(),
+                was.recordCount(),
+                was.sliceCount(),
+                was.timeMillis(),
+                was.governanceHeight(),
+                was.slicesRoot(),
+                was.parent());
+        var renewed = new PlacementProof(
+                old.placement(),
+                old.path(),
+                new CertifiedCheckpoint(
+                        old.checkpoint().checkpoint(), new CertifiedHeader(List.of(later), stating.certificate())));
+        var receipts = new ReceiptFactory(new TrustedRoster(
+                exchange.log.roster,
+                MemberSet.of(app.identity, ClientOptions.DEFAULT),
+                new ProofCache(64),
+                known -> known,
+                grown -> {}));
+        var logged = new LoggedRecord(first.record(), first.path(), first.proof());
+        receipts.learn(old);
+        assertThat(receipts.make(logged).provenance().proof()).isEqualTo(old);
 
-receipts.learn(renewed);
+        receipts.learn(renewed);
 
-assertThat(receipts.make(logged).provenance().proof()).isEqualTo(renewed);
-}
+        assertThat(receipts.make(logged).provenance().proof()).isEqualTo(renewed);
+    }
 
-@Test
+    @Test
     void publishingAndReadingWaitForTheTopicsCheckpoint() throws InvalidProofException {
         exchange.offersShortcuts = false;
         exchange.statesPlacements = false;
