@@ -40,7 +40,12 @@ Homes could announce new apps ahead of their slices, or admit only so many a sec
 
 ## Resumed sessions
 
-RESUMED
+**They are not in the product, and the [prototype](resumed-sessions.patch) does not work yet.** It derives the ticket key from the node's own, so that tickets outlive a restart, and keeps sessions apart by identity.
+A resumed session would pass the same check of claim, roster and revocations as a new one. Clients stored the tickets and showed them, and the restarted listener found their key. Yet BoringSSL made a full handshake
+each time, and the reason was not found.
+
+It was left there because little is to be had. A warm handshake costs the listener 550 µs. Resuming would spare it one P-256 signature and one check, which `openssl speed` puts at 85 µs together, and would add the tickets.
+It does nothing for a first start, and held standbys have made other handshakes rare.
 
 ## What went wrong on the way
 
