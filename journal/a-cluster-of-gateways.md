@@ -31,5 +31,14 @@ Heartbeats do not, so the successor waits 4 s longer before it gives up on a con
 | Its successor is killed | 0.63 s | 0.63 s |
 | The holder is stopped with SIGTERM | 0.04 s | 1.19 s |
 | The holder is frozen, and the clients' requests time out after 4 s | 4.31 s | 4.30 s |
+| The holder is killed while two members are frozen (`GatewayClusterThroughFaultsTest`) | 1.19 s | 1.62 s |
+| The holder is killed during 8 s without a quorum (the same) | 8.58 s | 10.47 s |
 
 After a kill, one record of librdkafka took 0.37 and 0.64 s to be logged, and one of kafkajs 0.97 and 1.00 s.
+
+## Not built
+
+- **A group of nodes that is down still delays a client's other partitions,** since they share a connection. Showing the holder as one broker for each group would part them.
+  But the Java client would then try those aliases of a frozen holder before a standby, and kafkajs must see one broker. That is from reading, and was not measured.
+- **A holder that runs but is cut off from the exchange** still names itself to its clients. It should name a peer once its claim has lapsed.
+- **The gateway is not in the simulator.** It has threads and clocks of its own throughout.

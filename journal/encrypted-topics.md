@@ -80,3 +80,5 @@ The first 42 seeds, 30 of them mixed, found nothing. A run in which a recovery l
 
 The delay and the brokers' CPU are within the noise. The clients' CPU rises by 12 to 14%, where a tenth was the aim.
 The guess that the copies were the cost was wrong: halving the extra allocation gained nothing that these runs can show. In a warm loop a message and its four deliveries take about 9 µs, against 30 here.
+A profile of the clients gives encryption 12.7% of their CPU, and no part stands out: hashing 1.7%, AES's key schedule 1.3%, AES-GCM itself 1.9%, and finding each key's `Mac` in its thread 0.9%. The rest is the JDK's set-up of a cipher, with cold caches.
+One `Mac` for each thread might save a sixth of that, and was not tried. A real gain needs a cipher without set-up, such as one native call for each record.
