@@ -1,6 +1,7 @@
 package org.tallystick.consensus.core;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.rules.PublishRights;
+import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.consensus.rules.SettledHeight;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
@@ -31,6 +33,8 @@ public final class Partitions {
     /** A quorum of a following group usually has a new topic within three heartbeats. */
     private static final long SPREADING_MICROS = 800_000;
 
+    private static final int LOW_IDS = 1 << 17;
+
     private final Partition.Shared shared;
     private final Seat seat;
     private final Clock clock;
@@ -39,6 +43,9 @@ public final class Partitions {
     private final PublishRights rights;
     /** A group that only follows the governance log has no partition for it, so that no message can make it vote there. */
     private final Int2ObjectHashMap<Partition> byId = new Int2ObjectHashMap<>();
+
+    /** The same for the IDs that are given out until a recovery leaves a gap, in a fifth of the cache. */
+    private @Nullable Partition[] byLowId = {};
 
     private final List<Partition> all = new ArrayList<>();
     private final List<Partition> readOnly = Collections.unmodifiableList(all);
@@ -77,11 +84,11 @@ public final class Partitions {
     }
 
     public @Nullable Partition get(int id) {
-        return byId.get(id);
+        return id >= 0 && id < byLowId.length ? byLowId[id] : byId.get(id);
     }
 
     public void ifHosted(int id, Consumer<Partition> action) {
-        Partition partition = byId.get(id);
+        Partition partition = get(id);
         if (partition != null) {
             action.accept(partition);
         }
@@ -118,6 +125,15 @@ public final class Partitions {
     /** What a quorum of the group should have by now. To wait for a later topic is no fault that an operator must hear of. */
     public long spreadHeight() {
         return spread.at(clock.now());
+    }
+
+    /**
+     * Whether a batch that names this governance height may hold the slice, whatever comes before it. Homes, leaders, voters and the
+     * timers all judge by this, and then by {@link Sequences.Trial} whether it is its turn.
+     */
+    public boolean mayLog(Partition partition, Slice slice, long governanceHeight) {
+        return rights.allows(partition.restrictedTopic(), slice, governanceHeight)
+                && partition.isSignedForLastRecovery(slice);
     }
 
     /** Is shown the slices of a partition's next batch in turn, and passes those that fit their shares of the governance log. */
@@ -177,6 +193,10 @@ public final class Partitions {
         RecoveredPartition state = Objects.requireNonNullElse(stored.remove(id), blank);
         var partition = new Partition(shared, all.size(), placedAt, catalog, state);
         byId.put(id, partition);
+        if (id < LOW_IDS) {
+            byLowId = id < byLowId.length ? byLowId : Arrays.copyOf(byLowId, Math.min(2 * id + 1, LOW_IDS));
+            byLowId[id] = partition;
+        }
         all.add(partition);
         partition.followRecovery();
         return partition;
