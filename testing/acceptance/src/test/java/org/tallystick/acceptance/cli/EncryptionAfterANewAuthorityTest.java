@@ -21,7 +21,8 @@ class EncryptionAfterANewAuthorityTest {
             String restate = "topic readers payments " + readers;
             exchange.as(0, "keys announce").succeeded();
             exchange.as(1, "keys announce").succeeded();
-            exchange.tally("topic create payments --encrypted --readers " + readers).succeeded();
+            exchange.tally("topic create payments --encrypted --readers " + readers)
+                    .succeeded();
             exchange.start("publish payments").type("before\n").finish().succeeded();
 
             exchange.rotateAuthorityKey(1);
@@ -29,17 +30,23 @@ class EncryptionAfterANewAuthorityTest {
             exchange.as(1, "keys announce").failedSaying("--earlier-authority", "--trust-authority");
 
             String pin = " --trust-authority " + names.get(1) + "="
-                    + RosterFile.readSigned(folder.resolve("latest.json")).members().get(1).authority();
+                    + RosterFile.readSigned(folder.resolve("latest.json"))
+                            .members()
+                            .get(1)
+                            .authority();
             exchange.as(1, "keys announce" + pin).succeeded();
             exchange.as(0, restate).failedSaying("a quorum could have made it");
             exchange.as(0, restate + pin).succeeded();
 
-            exchange.as(1, "keys announce --earlier-authority " + exchange.files.authorityFile(1)).succeeded();
+            exchange.as(1, "keys announce --earlier-authority " + exchange.files.authorityFile(1))
+                    .succeeded();
             exchange.as(0, restate).succeeded();
             exchange.start("publish payments").type("after\n").finish().succeeded();
             exchange.as(1, "credential issue renewed").succeeded();
 
-            assertThat(exchange.tally("subscribe payments --from-beginning --max 2 --profile renewed.profile").succeeded().lines())
+            assertThat(exchange.tally("subscribe payments --from-beginning --max 2 --profile renewed.profile")
+                            .succeeded()
+                            .lines())
                     .containsExactly("before", "after");
         }
     }
