@@ -18,6 +18,7 @@ final class BeatDetector {
     private long owesSince = Long.MAX_VALUE;
 
     // One bit for each member.
+    private long doubted;
     private long missed;
     private long missedByAQuorum;
 
@@ -50,18 +51,28 @@ final class BeatDetector {
     void update(long elapsedMicros, long quorumHeardAt) {
         for (Peer peer : usual.others()) {
             peer.gaps.age(elapsedMicros);
-            peer.gaps.add(Math.min(overdueMicros(peer, quorumHeardAt), Timings.MAX_DISTANCE_MICROS));
+            long overdueMicros = overdueMicros(peer, quorumHeardAt);
+            // Only a gap that has ended counts, or two frozen members would lend any third one's last pause their
+            // weight.
+            peer.gaps.add(
+                    overdueMicros < peer.overdueMicros ? Math.min(peer.overdueMicros, Timings.MAX_DISTANCE_MICROS) : 0);
+            peer.overdueMicros = overdueMicros;
         }
         // Where more than f peers have lately paused, or are short of CPU or disk, no other leader would do better.
-        long usualMicros = Math.max(2 * usual.ofMoreThanF(peer -> peer.gaps.micros()), usual.expectedMicros());
+        // A gap is last seen half a tick before its end, on average.
+        long gapMicros = usual.ofMoreThanF(peer -> peer.gaps.micros()) + Timings.TICK_MICROS / 2;
+        long usualMicros = Math.max(2 * gapMicros, usual.expectedMicros());
         long allowedMicros = Math.max(Timings.MISSED_MICROS, usualMicros);
-        long before = missed;
+        long before = doubted;
         missed = 0;
+        doubted = 0;
         for (Peer peer : usual.others()) {
-            missed |= overdueMicros(peer, quorumHeardAt) > allowedMicros ? 1L << peer.member : 0;
+            missed |= peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
+            doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
         }
-        if (missed != before) {
-            env.effects().missed(missed);
+        // A client pings its member before it leaves, so it is told sooner.
+        if (doubted != before) {
+            env.effects().missed(doubted);
         }
         missedByAQuorum = countReports();
     }
