@@ -25,7 +25,7 @@ import org.tallystick.ledger.roster.Member;
 public record TopicKeyring(String wrappedSecrets, Set<Member> trustedAuthorities, List<SecretTopics> secretTopics) {
     public static final TopicKeyring EMPTY = new TopicKeyring("", Set.of(), List.of());
 
-    private static final String SECRETS = "memberSecrets";
+    private static final String SECRETS = "wrappedMemberKeys";
     private static final String TRUSTED = "trustedAuthorities";
     private static final String TOPICS = "secretTopics";
     private static final int MAX_WRAPPED_BYTES = 4096;

@@ -20,6 +20,7 @@ import org.tallystick.node.local.LocalNode;
 import org.tallystick.node.local.NodeLauncher;
 
 /** Follows "To a later level" in docs/guides/deploy.md, from this build to the {@link NextRelease}. This JVM's clients are the old apps. */
+@SuppressWarnings("NullAway.Init")
 class RollingUpgradeTest {
     private static final LaunchOptions THIS_RELEASE =
             LaunchOptions.standard().withJvmOptions(RecordedExchange.NODE_OPTIONS);
@@ -39,7 +40,7 @@ class RollingUpgradeTest {
         try (var started = RecordedExchange.ofSeven(folder)) {
             recordedExchange = started;
             local = started.exchange.local();
-            files = local.folder().profileFile().getParent();
+            files = local.folder().path();
 
             upgradeUnderTheLoadOfOldApps();
             assertThat(newTally("status").succeeded().out())
