@@ -78,12 +78,32 @@ class RetentionStoriesTest extends SevenMemberStory {
     void exactlyOnceOutlivesTheMessage() {
         Publication old = publishBriefly("old");
         exchange.runUntilExpired(brief);
+        // A certificate waits for a later sync.
+        exchange.runFor(SECOND);
         exchange.cutPowerEverywhere();
         exchange.startAll();
         desk.restart();
 
         desk.resend(old);
         exchange.runUntil(old::hasExpired);
+
+        assertThat(publishBriefly("new").receipt())
+                .extracting(Receipt::sequence, Receipt::offset)
+                .containsExactly(1L, 1L);
+    }
+
+    /** The trim's certificate may be lost with the power. Until it is made again, a resend can still get its receipt. */
+    @Test
+    void alsoIfThePowerFailsJustAsItIsTrimmed() {
+        Publication old = publishBriefly("old");
+        exchange.runUntilExpired(brief);
+        exchange.cutPowerEverywhere();
+        exchange.startAll();
+        desk.restart();
+
+        desk.resend(old);
+        exchange.runUntilAppsAreDone();
+        resendUntilExpired(old);
 
         assertThat(publishBriefly("new").receipt())
                 .extracting(Receipt::sequence, Receipt::offset)
@@ -124,7 +144,8 @@ class RetentionStoriesTest extends SevenMemberStory {
 
         resendUntilExpired(trade);
 
-        assertThat(nowMicros() - sentMicros).isBetween(40 * SECOND, 54 * SECOND);
+        // Beyond the retention: 3 s until the mark, 4 of slack, a longest step of 5.5, and 3 until the next checkpoint.
+        assertThat(nowMicros() - sentMicros).isBetween(40 * SECOND, 56 * SECOND);
     }
 
     private void resendUntilExpired(Publication publication) {
