@@ -124,6 +124,7 @@ public final class AppAudit {
     }
 
     void onCertified(Batch batch) {
+        secrets.onCertified(batch);
         List<Logged> log = logs.computeIfAbsent(batch.partition(), _ -> new ArrayList<>());
         for (Slice slice : batch.slices()) {
             PublisherId publisher = slice.header().publisher();
@@ -164,7 +165,6 @@ public final class AppAudit {
     }
 
     public void onRecoveryEnacted() {
-        secrets.onRecovery();
         recoveryKnownSinceMicros = Math.min(recoveryKnownSinceMicros, world.nowMicros());
     }
 

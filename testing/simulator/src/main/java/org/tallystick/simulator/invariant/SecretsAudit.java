@@ -14,8 +14,11 @@ import org.tallystick.client.model.SealedRecord;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicKeyId;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -42,8 +45,11 @@ public final class SecretsAudit {
         return ownersSecret.length > 0;
     }
 
-    void onRecovery() {
-        hasSeenARecovery = true;
+    /** Keys are outdated once the governance log states a recovery, which is before the last member has enacted it. */
+    void onCertified(Batch batch) {
+        Checkpoint checkpoint = batch.checkpoint();
+        hasSeenARecovery |=
+                batch.partition() == Catalog.GOVERNANCE_PARTITION && checkpoint != null && checkpoint.recovery() > 0;
     }
 
     public boolean hasSeenARecovery() {
