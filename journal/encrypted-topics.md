@@ -65,7 +65,7 @@ They now go by its name and owner too. And `open` took receipts under retired ke
 
 `--secrets` adds an encrypted topic whose owner keeps changing its readers, and one in four mixed seeds draws it. Its audit opens every record from the owner's authority key alone, by the reference and without any grant.
 Tink's HPKE cannot be seeded, so the simulator wraps keys with Bouncy Castle's, which also shows that both speak RFC 9180. For the same reason a grant's earlier keys went from AES-GCM to AES-SIV.
-The first 42 seeds, 30 of them mixed, found nothing. A run in which a recovery loses decisions ends there, so `EncryptionThroughOutagesTest` has that case on real processes.
+The first 42 seeds, 30 of them mixed, found nothing. A later one found a fault of the audit: it expected outdated keys only once every member had enacted a recovery, where a quorum is enough. A run in which a recovery loses decisions ends there, so `EncryptionThroughOutagesTest` has that case on real processes.
 
 ## What it costs
 
