@@ -144,8 +144,7 @@ class RetentionStoriesTest extends SevenMemberStory {
 
         resendUntilExpired(trade);
 
-        // Beyond the retention: 3 s until the mark, 4 of slack, a longest step of 5.5, and 3 until the next checkpoint.
-        assertThat(nowMicros() - sentMicros).isBetween(40 * SECOND, 56 * SECOND);
+        assertThat(nowMicros() - sentMicros).isBetween(40 * SECOND, 54 * SECOND);
     }
 
     private void resendUntilExpired(Publication publication) {

@@ -41,6 +41,9 @@ public final class LogSummary implements Encodable {
     /** More than all the slacks and doubts by which a mark may outlive the retention. */
     private static final long SURELY_EXPIRED_MILLIS = 4 * Retention.MAX_CLOCK_SLACK_MILLIS;
 
+    /** Longer than a leader puts off a checkpoint that nobody waits for. */
+    private static final long PUT_OFF_MILLIS = 1000;
+
     private static final long NO_MARK = -1;
 
     // The flags at the end of its byte form. Level 1 had only the first.
@@ -414,7 +417,17 @@ public final class LogSummary implements Encodable {
                 && lastCheckpointMillis < expiresAt(lastMarkMillis, retention);
         return Math.min(
                 uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE,
-                isAgeing ? lastCheckpointMillis + Ageing.intervalMillis(awaited) : Long.MAX_VALUE);
+                isAgeing ? witnessDueAtMillis(awaited, retention) : Long.MAX_VALUE);
+    }
+
+    /** A trim must wait an interval after the last checkpoint. So one that would come just before an expiry comes earlier. */
+    private long witnessDueAtMillis(Retention awaited, Retention retention) {
+        long usualMillis = lastCheckpointMillis + Ageing.intervalMillis(awaited);
+        long expiryMillis = firstExpiryMillis(retention);
+        long intervalMillis = retention.checkpointIntervalMillis();
+        long earlyMillis =
+                Math.max(lastCheckpointMillis + intervalMillis, expiryMillis - intervalMillis - PUT_OFF_MILLIS);
+        return expiryMillis > usualMillis ? Math.min(usualMillis, earlyMillis) : usualMillis;
     }
 
     public boolean hasExpiredMarkAt(long timeMillis, Retention retention) {
