@@ -38,6 +38,6 @@ An idle partition with a brief retention makes a checkpoint every eighth of it, 
 
 **With waves,** three tests moved. A trim's certificate now waits longer for its sync, so a power cut at that moment lost it, and a resend rightly got its receipt once more. That story now has both cases.
 Routine checkpoints come up to half a second later, which took a retention of 40 s with a leap to 55.1 s. A checkpoint had come 0.1 s before the expiry, and the trim had to wait an interval after it. Such a checkpoint now comes earlier. The test's bound of 54 s was raised at first, and has been put back.
-`ClocksSecondsApartTest` failed once with a clock 25 s ahead, at 19 messages trimmed, and passed after a change to heartbeats. It is unchanged. It demands a trim within 150 s, and the rule allows about as long once a step of 26 s is added, so a change of timing can fail it again.
+`ClocksSecondsApartTest` failed once with a clock 25 s ahead, at 19 messages trimmed, and passed after a change to heartbeats. It is unchanged. It demands a trim within 150 s, and the rule allows about as long once a step of 26 s is added, so a change of timing can fail it again. The earlier checkpoint does not help there: on the timing of that failure it still trims 19. Letting the step overlap the allowance for a late mark would, but a slow clock and a leap together could then drop data early.
 
 **Test.** `WrongClocksTrimNothingEarlyTest`.
