@@ -19,6 +19,7 @@ That benchmark now journals what a node does under `peak.yaml`: its skew, seven 
 | A search for a resent slice reads only batches that may be its publisher's | It read a whole block, one batch at a time | Not measured by itself |
 
 **The aim of 3 µs is missed.** In the steady state the appending thread takes about 1.9 µs, of which 1.0 is packing and 0.6 the write. Applying takes 1.5, and archive passes and freeing 0.7.
+In a real node at 50,000 a second, in memory on an idle machine of 32 cores, the disk thread took 3.1 µs with its signing and sending, the store's threads 1.9, and reads for clients 1.3. Those are from two runs, and include the gains of flat batches and waves.
 
 **The 5.2 µs in `pwrite` were the machine's, and no sign that files are not reused.** A virtual machine's memory is slow when it is first touched. A plain `dd` to memory took 0.5 µs a KB for pages that the machine
 had used before, and 0.2 over an old file. A run that is no longer than its retention must keep all that it writes, so it has nothing to reuse. In longer runs the folder's size is flat, and segments come from expired files.
@@ -29,7 +30,7 @@ had used before, and 0.2 over an old file. A run that is no longer than its rete
 
 In a process that has just started, 270,000 slices took 0.8 s, or 3 µs each, against about 1.2 once the code is compiled. Besides the replay, opening takes 0.4 s with an empty folder, and 0.45 s more for the state of 6,000 partitions.
 An archive pass takes about 0.25 s and writes 60 to 80 MB, whatever it covers. So a pass for every 150,000 slices would add 1.2 µs and a quarter more bytes at 50,000 a second.
-`ReplayLimit` therefore asks for that only every 10 s, and in any case after 500,000. **Half a second holds up to about 15,000 messages a second.** Above that a cold replay can take 1.5 s.
+`ReplayLimit` therefore asks for that only every 10 s, and in any case after 500,000. By these rates **half a second holds up to about 15,000 messages a second,** and above that a cold replay can take 1.5 s. Seven nodes that start together on 12 cores are slower still.
 
 ## What failed
 

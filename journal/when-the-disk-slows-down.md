@@ -60,3 +60,14 @@ explain it, and our pattern of writes may play a part. Replaying a run's writes 
 
 **So the cause is not our pattern of writes.** After 12 to 22 GB of new blocks this disk takes 300 to 430 MB/s, probably because a cache of the host's is full. The earlier script had written over a few gigabytes.
 Seven copies of the bare payload at 50,000 a second are 357 MB/s, and 40 s of them are 14 GB, so no layout can count on that rate here. At [1.3 bytes for each of payload](a-bundle-in-the-journal.md), 300 MB/s carry 32,000 messages a second.
+
+With bundles in the journal and waves, `peak.yaml` ran on that disk once at each rate, with a tenth of the clients and shared checks:
+
+| Messages a second | For | Written for each, on one node | Delivery p50 and p99 |
+|---|---|---|---|
+| 25,000, with 30 days' retention | 45 s | 1,747 bytes | 18 and 31 ms |
+| 30,000 | 80 s | 1,723 | 26 and 58 ms |
+| 50,000 | 60 s | 1,482 | 39 ms and 2.1 s. A backlog began at 56 s, after about 25 GB |
+
+**The target of 50 ms is missed at 50,000, and narrowly at 30,000.** That rate writes 360 MB/s, which is more than 80% of the 300 to 430 that plain writers hold. It was the machine's first run, so all its page cache was touched for the first time:
+the disk thread took 10.1 µs a message, against 4.9 to 6.4 in the later runs. The run at 25,000 wrote only 12 GB, so it says nothing about the slow phase.

@@ -82,3 +82,13 @@ Today's store does both, and `diskMibPerSecond` chooses. `StoreBenchmark` ran bo
 
 The reads ran for 3 s in a new process, over only 2 GB, some of it still in the journal. The host's cache and read-ahead flatter the unsorted files there, so expect a wider gap on a real disk.
 Sorting costs 3 µs and nearly doubles the writes, and at least doubles the speed of cold reads. So the rule stays: sort while the disk has time, and never what expires within minutes.
+
+Seven real nodes agree. On an idle machine of 32 cores, `peak.yaml` ran on one disk at 25,000 a second for 45 s with a retention of 30 days, once each way:
+
+| | Once | Twice |
+|---|---|---|
+| Delivery p50 and p99 | 17.8 and 30.7 ms | 17.0 and 28.8 ms |
+| CPU for a message: the disk thread, and the store's | 6.4 and 2.5 µs | 5.7 and 5.8 µs |
+| Bytes that the kernel counted as written, for a message | 1,747 | 4,261 |
+
+Writing twice costs no delay while the disk keeps up, probably because its journal is written over old blocks.
