@@ -18,8 +18,8 @@ That benchmark now journals what a node does under `peak.yaml`: its skew, seven 
 | A restart skims records, and another thread decodes ahead | Opening with 360 MiB to replay took 2.2 s with the skimming alone | 1.75 s |
 | A search for a resent slice reads only batches that may be its publisher's | It read a whole block, one batch at a time | Not measured by itself |
 
-**The aim of 3 µs is missed.** In the steady state the appending thread takes about 1.9 µs, of which 1.0 is packing and 0.6 the write. Applying takes 1.5, and archive passes and freeing 0.7.
-In a real node at 50,000 a second, in memory on an idle machine of 32 cores, the disk thread took 3.1 µs with its signing and sending, the store's threads 1.9, and reads for clients 1.3. Those are from two runs, and include the gains of flat batches and waves.
+**The aim of 3 µs is missed.** In the steady state the appending thread takes 2.3 µs. A profile puts 1.0 in packing and 0.6 in the write. The background takes 2.2 to 3.1, by how often checkpoints fall due, and two thirds of it is applying.
+In a real node at 50,000 a second, in memory on an idle machine of 32 cores, the disk thread took 3.2 µs with its signing and sending, the store's threads 2.2, and reads for clients 1.3. That machine is quieter than the first profile's, and the figures include the gains of flat batches and waves.
 
 **The 5.2 µs in `pwrite` were the machine's, and no sign that files are not reused.** A virtual machine's memory is slow when it is first touched. A plain `dd` to memory took 0.5 µs a KB for pages that the machine
 had used before, and 0.2 over an old file. A run that is no longer than its retention must keep all that it writes, so it has nothing to reuse. In longer runs the folder's size is flat, and segments come from expired files.
