@@ -208,6 +208,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-second-promise-check](the-second-promise-check.md) | The second promise check |
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
 | [two-invariants-that-were-wrong](two-invariants-that-were-wrong.md) | Two of the simulator's checks objected to what the protocol allows |
+| [a-proposal-that-raced-its-key](a-proposal-that-raced-its-key.md) | The simulator took a true refusal for a false one |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
 | [the-sixth-reading-of-the-core](the-sixth-reading-of-the-core.md) | The sixth reading of the safety core |
 | [the-seventh-reading-of-the-core](the-seventh-reading-of-the-core.md) | The seventh reading of the safety core |

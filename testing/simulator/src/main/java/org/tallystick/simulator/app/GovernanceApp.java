@@ -2,9 +2,11 @@ package org.tallystick.simulator.app;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.tallystick.client.engine.AdminEngine;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.Decision;
@@ -33,16 +35,30 @@ public final class GovernanceApp {
     public static AppProcess enact(GroupContext context, int proposer, List<Change> changes, Runnable whenEnacted) {
         SimulatedMembers founders = context.founders();
         var motion = new Motion(proposer, context.dice().nextLong(), Retention.UNLIMITED, "", changes);
-        OpenMotion signed =
-                OpenMotion.sign(founders.roster().exchange(), context.keyring().authority(proposer), motion);
         context.world().trace("office", () -> "proposes " + changes);
         var app = new GovernanceApp(context, proposer, whenEnacted);
-        app.submit(adminEngine -> adminEngine.propose(signed));
+        app.submit(
+                proposer,
+                (admin, key) -> admin.propose(OpenMotion.sign(founders.roster().exchange(), key, motion)));
         return app.courier;
     }
 
-    private void submit(Function<AdminEngine, CompletableFuture<Decision>> record) {
-        courier.use(client -> courier.whenDone(record.apply(client.admin()), this::onCounted, courier::onUnexpected));
+    /**
+     * A change of the roster may retire the key before the record is logged. The record then rightly does not count, and the member signs it
+     * again. Under a key that is still the present one, every failure is false.
+     */
+    private void submit(int member, BiFunction<AdminEngine, SigningKey, CompletableFuture<Decision>> record) {
+        SigningKey key = context.keyring().authority(member);
+        courier.use(client -> courier.whenDone(record.apply(client.admin(), key), this::onCounted, failure -> {
+            boolean isRetired =
+                    !context.keyring().authority(member).verifyingKey().equals(key.verifyingKey());
+            if (failure.failure() == Failure.NO_EFFECT && isRetired) {
+                context.world().trace("office", () -> "signs again with the new key of member " + member);
+                submit(member, record);
+            } else {
+                courier.onUnexpected(failure);
+            }
+        }));
     }
 
     private void onCounted(Decision decision) {
@@ -57,11 +73,9 @@ public final class GovernanceApp {
                 decision.countedVotes().size() < founders.quorum() && decision.state() == Decision.State.OPEN,
                 () -> "not enacted: " + decision);
         int next = (decision.motion().proposer() + decision.countedVotes().size()) % founders.size();
-        submit(adminEngine -> adminEngine.vote(MotionVote.sign(
-                founders.roster().exchange(),
-                context.keyring().authority(next),
-                decision.motion().digest(),
+        submit(
                 next,
-                true)));
+                (admin, key) -> admin.vote(MotionVote.sign(
+                        founders.roster().exchange(), key, decision.motion().digest(), next, true)));
     }
 }
