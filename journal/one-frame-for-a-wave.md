@@ -41,11 +41,22 @@ So by themselves the frames save delay and hardly any CPU, because without waves
 | A node's client threads | 2.2 µs | 1.9 µs |
 | Clients, without the generator's 5 | 51 µs | 41 µs |
 
-Three runs of `peak` at 50,000 all met an overloaded host, and had medians of 0.5 to 13 s. Clients took 111 to 137 µs in them, and a node 7.8 to 8.4 µs on its client threads and 2 to 3 on its readers. They say little about a sound run.
+`peak` at 50,000 on that machine, with three runs of each commit in turn, again with everything that changed between them:
+
+| For a message | fd4d0370 | 9ccd9f35 | Aim |
+|---|---|---|---|
+| Clients, with the generator | 148 to 157 µs | 124 to 127 µs, of which the generator has 10 | 75 |
+| A node's client threads and readers | 9.1 and 1.7 µs in a profile of 103dd510, which is no like measure | 9.2 and 1.3 µs | 4.5 in all |
+| Clients' garbage | 35 KB, in that same run | 31 KB | |
+
+So **serving's cost at the peak has not been shown to fall.** The likely reason is that waves come every few milliseconds, so a connection gets about as many frames as the old hold of 3 ms gave it.
+
+**A second design** kept 16 ms between a subscriber's frames and 4 ms between a publisher's requests. It was run twice beside the default, and both times the host was overloaded, with medians of 0.3 to 0.7 s.
+Clients took 112 against 111 µs, and 102 against 101. An overload gathers by itself, so these runs decide nothing. It changed only `MIN_GATHER_MICROS` and `REQUEST_GAP_MICROS`, and is the next thing to measure.
 
 ## What is left
 
-| Part of the clients' profile at 15,000 a second | Share |
+| Part of the clients' profile at 15,000 a second, on full cores | Share |
 |---|---|
 | `send`, `recv` and polling | 16% |
 | TLS, of which the cipher is a tenth, and a fifth is `malloc` for BoringSSL's buffers | 12% |
