@@ -91,6 +91,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [packing-the-journal](packing-the-journal.md) | The journal takes fewer bytes for each message. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
 | [a-lighter-journal-thread](a-lighter-journal-thread.md) | Frames are applied in the background, and a busy disk does not sort what expires within minutes. | Amended by [a-bundle-in-the-journal](a-bundle-in-the-journal.md) |
 | [a-bundle-in-the-journal](a-bundle-in-the-journal.md) | Votes name their bundle, the store works from short notes, and a replay is bounded. | Holds |
+| [cold-history](cold-history.md) | Old history as self-verifying segments in a folder or a bucket. | Unfinished, and kept as a patch |
 | [never-standing-still](never-standing-still.md) | The appending thread never waits for the sorting of history. | Holds |
 | [cutting-blocks-at-the-trim-point](cutting-blocks-at-the-trim-point.md) | A block is cut, so that a liar cannot choose how much space is wasted. | Holds |
 | [a-full-disk-and-repairs](a-full-disk-and-repairs.md) | What a full disk does, and whom a node asks for a repair. | Amended by [shares-that-come-back](shares-that-come-back.md) |
@@ -210,6 +211,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-second-promise-check](the-second-promise-check.md) | The second promise check |
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
 | [two-invariants-that-were-wrong](two-invariants-that-were-wrong.md) | Two of the simulator's checks objected to what the protocol allows |
+| [a-proposal-that-raced-its-key](a-proposal-that-raced-its-key.md) | The simulator took a true refusal for a false one |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
 | [the-sixth-reading-of-the-core](the-sixth-reading-of-the-core.md) | The sixth reading of the safety core |
 | [the-seventh-reading-of-the-core](the-seventh-reading-of-the-core.md) | The seventh reading of the safety core |
