@@ -15,14 +15,12 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [one-envelope-per-sync](one-envelope-per-sync.md) | One signed tree holds all that a node says after a sync. | Holds |
-| [how-votes-travel](how-votes-travel.md) | Votes go to all, at an interval that follows the node's load. | Holds |
-| [waves](waves.md) | Proposing in waves, and votes on the replica's thread, were built and lost. Checkpoints that go together are not yet timed. | Holds |
-| [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Replaced by [the-joint-view-change](the-joint-view-change.md) |
+| [how-votes-travel](how-votes-travel.md) | Votes go to all, at an interval that follows the node's load. | Amended by [waves](waves.md) |
+| [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | **Superseded** by [the-joint-view-change](the-joint-view-change.md) |
 | [the-joint-view-change](the-joint-view-change.md) | A view starts from the certified head, so all of a leader's partitions move at once. | Holds |
 | [a-warm-failover](a-warm-failover.md) | A node renews the views of some new partitions once, so that its first failover runs compiled. | Holds |
 | [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
 | [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Holds |
-| [evicting-a-liar](evicting-a-liar.md) | A leader that was caught lying loses its idle partitions too, a few at a time. | Holds |
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |
@@ -48,9 +46,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [judging-whole-members](judging-whole-members.md) | Replicas accuse a slow or lying member as a whole, in their heartbeats. | **Superseded** by [one-measure-of-a-leader](one-measure-of-a-leader.md) |
 | [failing-over](failing-over.md) | The first steps towards a quick failover and return. | Amended by [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) |
 | [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) | A busy member that falls silent is missed sooner. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [one-measure-of-a-leader](one-measure-of-a-leader.md) |
-| [the-first-failover](the-first-failover.md) | A process's first failover is slow because it throws away compiled code. | Holds |
+| [the-first-failover](the-first-failover.md) | A process's first failover is slow because it throws away compiled code. | Amended by [a-warm-failover](a-warm-failover.md) |
 | [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) and [one-measure-of-a-leader](one-measure-of-a-leader.md) |
-| [one-measure-of-a-leader](one-measure-of-a-leader.md) | One measure judges leaders, one timer backs it up, and trust returns in steps. | Holds |
+| [one-measure-of-a-leader](one-measure-of-a-leader.md) | One measure judges leaders, one timer backs it up, and trust returns in steps. | Amended by [the-joint-view-change](the-joint-view-change.md) and [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) |
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
@@ -63,7 +61,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [holding-overload-at-the-door](holding-overload-at-the-door.md) | Overload waits at admission, where a flood delays only its sender. | Amended by [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [credits](credits.md) |
 | [credits](credits.md) | One admission controller for each node, with one law. A flood and a storm still miss their targets. | Holds |
 | [a-replica-that-is-behind](a-replica-that-is-behind.md) | It does less for each batch. The archive pass is what put it behind. A storm and a restart still miss their targets. | Holds |
-| [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Holds |
 | [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Amended by [hedging](hedging.md) |
 | [rights-under-a-lying-leader](rights-under-a-lying-leader.md) | Every voter checks rights and rates for itself. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
 | [shares-that-come-back](shares-that-come-back.md) | Each member has a share of the governance log, the disks and the connections. | Amended by [attacking-the-shares](attacking-the-shares.md) |
