@@ -103,3 +103,21 @@ foreign function interface. That is a lot for an auditor to accept, and it helpe
 `-XX:+AlwaysPreTouch` does the same job in the JVM, but at the start. It is not among the shipped options, because the heap starts at 1,344 MB and an idle node
 is promised to stay under 1 GiB. So the pauses of a node's first busy minutes again include the kernel's time, which was 60 ms of CPU a pause in the table above.
 An operator who would rather spend the memory adds the flag to `TALLY_JAVA_OPTS`.
+
+## Again, with flat state and waves
+
+These are `peak.yaml` at 50,000 messages a second in memory, at 9072b17a6, with a tenth of the clients and shared checks. They ran in this order on an idle machine of 32 cores, and each measured 17 s.
+
+| Nodes | A typical second's p50 and p99 in ms | A node's cores, without its compilers | Pauses: number, median and longest in ms | Largest node |
+|---|---|---|---|---|
+| G1 as shipped, while the host was busy | 31.9, 71.2 | 2.28 | 33, 38, 51 | 1.6 GB |
+| ZGC, soft limit 1,400 MB | 24.6, 43.3 | 2.33 | Not logged | 1.8 GB |
+| G1 with the JVM's usual inlining | 18.8, 34.0 | 1.87 | 22, 14, 17 | 1.6 GB |
+| G1 with a goal of 8 ms | 21.8, 41.7 | 2.15 | 173, 10, 24 | 1.3 GB |
+| ZGC again | 26.0, 42.5 | 2.33 | Not logged | 1.8 GB |
+| G1 as shipped | 21.5, 39.4 | 2.09 | 24, 15, 20 | 1.6 GB |
+
+**G1 stays.** ZGC takes 11% more CPU than the calm run of G1, and is no better in the p99. A node now pauses about every 6 s for 15 ms, which is a quarter of a percent of its time. The longest pause is at the aim of 20 ms and not under it. A lower goal gives seven times as many pauses, and they are no shorter at worst.
+
+**Less inlining stays too.** The JVM's usual limits saved 11% of the CPU in that one run, and doubled the compiling. But they were the worst in both rounds of the [cold starts that were short of CPU](waves.md#the-second-try): one never recovered, and failed 143,793 publishes, and the other
+reached a p99 of 29 s against 16. A node that restarts under load is in just that position.

@@ -31,6 +31,15 @@ A cell has a typical second's p50 and p99 in ms, and a node's cores without its 
 The machine was nearly full in `peak`, so the control's pace had stretched to 7 ms, and the interval had stretched too. In `quiet` at 6 ms, surplus votes took a node's checks from 2,986 a second to 2,101 and the `votes` thread from 0.39 core to 0.31.
 The fewer wake-ups took the replica's thread from 0.26 to 0.20.
 
+**Short of CPU.** Twelve cores of a crowded host were offered 15,000 messages a second from a cold start, twice each in turn, just before and just after the merge. All four runs fell seconds behind, and the host's load varied, so this shows only that waves do no worse there.
+
+| | Worst p99 of any 5 s | The last 5 s | Failed publishes |
+|---|---|---|---|
+| Without waves (757ef3da3) | 24 s; unbounded | 6.5 s; 2.7 s | 0; 8,817 |
+| With them (07f3dda48) | 11 s; 16 s | 0.09 s; 2.4 s | 0; 0 |
+
+**At 20 messages a second,** on disk, a node took 0.22 core and the median was 9 ms. That was one run on twelve cores, just after all 6,000 partitions had been used with a retention of 40 s, so their checkpoints were still falling due. The aim is a sixth of a core. No control was run.
+
 **The aims for `quiet` are missed,** which were 0.6 of the median and 0.45 of the CPU. A round of votes costs a node about 1.3 ms of CPU when its threads are cold, and takes 1.25 ms, of which the sync is half. So each millisecond
 taken off the median costs over a tenth of a core. The profile is flat: checking signatures is an eighth of it, and sending, receiving and waking are a fifth.
 
@@ -40,6 +49,15 @@ taken off the median costs over a tenth of a core. The profile is flat: checking
 and an unchecked one must not replace a checked one. That takes a second slot for each peer in the store, for about 0.03 core.
 
 **A bug that the new timing showed.** A node that catches up goes another lap while its laps get shorter. The second lap had no bound, and with liars hiding batches it took 130 s in `KeptBehindTest`. A lap now ends once it has taken twice as long as the one before.
+
+**Another.** While its timers ran, a node's heartbeat waited for the next tick. A liar could shift the ticks by showing slices, and peers took the late heartbeats into every leader's allowance, by 6 ms in `InflatedPeriodTest`. A heartbeat now goes when it is due.
+*Wrong guess:* that the test's idle control was unfair. With the same traffic in both groups it failed just the same.
+
+**TLS.** The JDK's own engine is no cheaper than BoringSSL. Side by side in `FrameBenchmark 1500 8 4000`, a frame and its answer took each end 31 us with either, and a handshake 2.9 ms against 0.9 to 1.0. BoringSSL allocates a buffer for each record, which is 3 of the clients' 123 us
+for a message. No way to turn that off was found. Proposals were already encoded once for all peers.
+
+**What to try next.** At the peak a message's median of 19 ms is 7.3 until its proposal, 3.5 to prepare, 2.6 for the other two rounds, and about 4.5 outside the nodes. The `votes` thread takes 6 us of a node's 41 for a message, and checks 4.9 envelopes in a round where 4.3 should do.
+One statement for a whole wave would spare most of an envelope's hashing. The interval could be shorter while few leaders take part, and the clients' threads could nap less.
 
 ## The first try, which lost
 
