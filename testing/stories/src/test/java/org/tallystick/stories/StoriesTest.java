@@ -38,7 +38,6 @@ class StoriesTest {
     }
 
     @Test
-    @KnownBug("NEW-PROGRESS-9")
     void spamWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("spam"))).isEmpty();
     }
