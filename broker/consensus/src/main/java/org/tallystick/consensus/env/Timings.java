@@ -55,7 +55,7 @@ public final class Timings {
 
     // Trust.
 
-    /** How long a member that was late while it was being heard leads nothing. Its idle partitions leave it as they are used. */
+    /** How long a member that was late while it was being heard leads nothing. */
     public static final long SENTENCE_MICROS = 20 * SECOND;
 
     /** How long a member must be well before it is handed anything. Its clients come back first, and its code warms up. */
