@@ -51,3 +51,6 @@ It does nothing for a first start, and held standbys have made other handshakes 
 
 One more round trip at the start changed the timing of a test, and showed that `ProofScreen` let a quorum that had been asked before a resend vouch for it. A recovery between the two would have brought a false acknowledgement.
 A resend now has the question put again.
+
+Relayed answers prove no height, as heads do. They only confirm the log as far as it has been read. So when an export emptied that log under a waiting reader, a lying home could pass an empty catalog off as confirmed.
+Whatever starts the reading again now has the quorum asked again.

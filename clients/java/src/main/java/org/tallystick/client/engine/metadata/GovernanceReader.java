@@ -227,8 +227,7 @@ public final class GovernanceReader implements RouteUser {
         if (history == null) {
             history = new ArrayList<>();
             hasForgotten = true;
-            log = log.emptied();
-            subscribe(link);
+            startAgain();
         }
         return history;
     }
@@ -271,18 +270,23 @@ public final class GovernanceReader implements RouteUser {
 
     private void startAgainIfGivenUp() {
         if (log.isGivenUp()) {
-            log = log.emptied();
             provenHeight = 0;
-            if (history != null) {
-                history.clear();
-            }
-            for (Wait wait : waits) {
-                wait.wereAllAsked = false;
-                wait.isConfirmed = false;
-                wait.heardNoQuorum = false;
-            }
-            subscribe(link);
+            startAgain();
         }
+    }
+
+    /** What a quorum has said was measured against the log that is dropped here, and the next reading may end sooner. */
+    private void startAgain() {
+        log = log.emptied();
+        if (history != null) {
+            history.clear();
+        }
+        for (Wait wait : waits) {
+            wait.wereAllAsked = false;
+            wait.isConfirmed = false;
+            wait.heardNoQuorum = false;
+        }
+        subscribe(link);
     }
 
     private void advance() {

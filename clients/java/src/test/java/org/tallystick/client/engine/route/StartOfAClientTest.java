@@ -16,16 +16,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.wire.SignedStanding;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -119,6 +122,30 @@ class StartOfAClientTest {
 
         assertThat(exchange.await(app.engine.topic("hidden")).name()).isEqualTo("hidden");
         assertThat(nonces).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    }
+
+    /** The home puts off the end of one reading until an export has emptied the log, and then says that the log is empty. */
+    @Test
+    void aQuorumsWordOnOneReadingDoesNotConfirmAShorterOne() {
+        ScriptedNode home = exchange.home();
+        exchange.nodes.stream().skip(1).forEach(honest -> honest.handshakeHops = 100);
+        var relayed = new ArrayList<ToClient>();
+        home.says = truth -> truth instanceof ToClient.Standings && relayed.add(truth) ? null : truth;
+        var found = app.engine.admin().read(catalog -> catalog.topic(TOPIC).isPresent());
+        exchange.runUntil(() -> !relayed.isEmpty());
+        home.says = truth -> truth instanceof ToClient.Heads ? null : truth;
+        home.becomes(Standing.CATCHING_UP);
+        exchange.runFor(1);
+        home.becomes(Standing.CURRENT);
+        home.sessions.forEach(session -> session.say(relayed.get(0)));
+        exchange.runFor(2);
+        assertThat(found).isNotDone();
+
+        home.says = truth -> truth;
+        home.hidesTheLast(Catalog.GOVERNANCE_PARTITION, 2);
+        app.engine.admin().history();
+
+        assertThat(exchange.await(found)).isEqualTo(new QueryResult<>(true, false));
     }
 
     @Test
