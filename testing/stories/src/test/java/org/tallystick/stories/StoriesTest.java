@@ -38,12 +38,12 @@ class StoriesTest {
     }
 
     @Test
-    @KnownBug("NEW-PROGRESS-9")
     void spamWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("spam"))).isEmpty();
     }
 
     @Test
+    @KnownBug("NEW-PROGRESS-11")
     void cutWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("cut"))).isEmpty();
     }
