@@ -61,6 +61,9 @@ The first draft passed its 19 tests. Two readers who had not written it then wen
 A third reader found nothing that two members can do, and two more leaks to a quorum, both in `SecondGovernanceLogTest`. Signing the name was not enough: seeds and wrapped keys went by the topic's ID alone, which a second log can give to another topic.
 They now go by its name and owner too. And `open` took receipts under retired keys, which their thieves can forge.
 
+A fourth reader found the ID alone in one more place: a client kept each topic's keys under it. An app that had used a rival's topic, and was then shown a log that gives that ID to a secret topic, sealed its secrets under the rival's key.
+Listing the topic in its profile did not help. A client now keeps keys by name and ID, and the same test class has the case.
+
 ## In the simulator
 
 `--secrets` adds an encrypted topic whose owner keeps changing its readers, and one in four mixed seeds draws it. Its audit opens every record from the owner's authority key alone, by the reference and without any grant.

@@ -12,6 +12,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.config.MemberSecret;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.config.TopicKeyring;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Access;
@@ -78,10 +79,35 @@ class SecondGovernanceLogTest {
         assertPaymentStaysSealedFor(1, news);
     }
 
+    @Test
+    void anAppThatIsShownBothLogsDoesNotSealUnderTheKeyOfTheRivalsTopic() {
+        second.appOf(3, "spare");
+        Topic news = create(second, 3, "member-3.news", AppSet.of("member-1", "member-3"));
+        assertThat(news.firstPartition()).isEqualTo(secret.firstPartition());
+        Catalog rivals = second.log.catalog;
+        ScriptedExchange.App app = second.appOf(1, "payer", new SecretTopics(SECRET, "member-0"));
+        var publisher = app.publisher();
+        second.await(publisher.send(OutgoingMessage.ofText(news.name(), "hello")));
+
+        // By then the app has dropped the log that it had read, and it replays the other from the start.
+        second.runFor(20_000);
+        second.log.of(Catalog.GOVERNANCE_PARTITION).clear();
+        second.log.of(Catalog.GOVERNANCE_PARTITION).addAll(real.log.of(Catalog.GOVERNANCE_PARTITION));
+        second.log.catalog = real.log.catalog;
+        Receipt sent = second.await(publisher.send(OutgoingMessage.ofText(SECRET, "pay 200")));
+
+        var keys = new TopicKeys(news, rivals, new KeyHolder(second.appOf(3, "reader").identity));
+        assertStaysSealed(sent, keys);
+    }
+
     private void assertPaymentStaysSealedFor(int member, Topic other) {
         var keys = new TopicKeys(other, second.log.catalog, new KeyHolder(second.appOf(member, "reader").identity));
-        SealedRecord record = SealedRecord.decode(ByteBuffer.wrap(payment.record()));
-        assertThatThrownBy(() -> record.open(keys.messageKey(record, payment.origin()), payment.origin()))
+        assertStaysSealed(payment, keys);
+    }
+
+    private static void assertStaysSealed(Receipt receipt, TopicKeys keys) {
+        SealedRecord record = SealedRecord.decode(ByteBuffer.wrap(receipt.record()));
+        assertThatThrownBy(() -> record.open(keys.messageKey(record, receipt.origin()), receipt.origin()))
                 .isInstanceOf(MalformedException.class);
     }
 

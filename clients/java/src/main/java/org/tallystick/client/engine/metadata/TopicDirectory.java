@@ -53,6 +53,13 @@ public final class TopicDirectory {
         }
     }
 
+    /** The ID alone would not do. A second governance log can give it to a rival's topic too, whose key would then seal this one's messages. */
+    private record NameAndId(String name, int firstPartition) {
+        static NameAndId of(TopicLayout topic) {
+            return new NameAndId(topic.name(), topic.firstPartition());
+        }
+    }
+
     public final GovernanceReader governance;
     public final DenialChecker denials;
     public final KeyHolder keyHolder;
@@ -71,10 +78,10 @@ public final class TopicDirectory {
     /** By its first partition, the last recovery as of which a quorum has shown a topic not to be lost. */
     private final Map<Integer, Integer> confirmed = new HashMap<>(2);
 
-    /** Of the encrypted topics in use, by first partition. */
-    private final Map<Integer, KeyWatch> keyWatches = new HashMap<>(0);
+    /** Of the encrypted topics in use. */
+    private final Map<NameAndId, KeyWatch> keyWatches = new HashMap<>(0);
 
-    private final Map<Integer, KeyWatch> unconfirmedWatches = new HashMap<>(0);
+    private final Map<NameAndId, KeyWatch> unconfirmedWatches = new HashMap<>(0);
 
     private final LostDecisionsCheck lossCheck;
 
@@ -115,8 +122,8 @@ public final class TopicDirectory {
 
     /** For an encrypted topic that {@link #find} has found. */
     public KeyWatch keysOf(TopicLayout topic) {
-        KeyWatch watch = keyWatches.get(topic.firstPartition());
-        return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(topic.firstPartition()));
+        KeyWatch watch = keyWatches.get(NameAndId.of(topic));
+        return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(NameAndId.of(topic)));
     }
 
     /** The client has changed a topic's keys itself. */
@@ -560,8 +567,7 @@ public final class TopicDirectory {
         use(topic);
         if (topic.isEncrypted()) {
             keyWatches
-                    .computeIfAbsent(
-                            topic.firstPartition(), any -> new KeyWatch(scheduler, this, topic, catalog, false))
+                    .computeIfAbsent(NameAndId.of(topic), any -> new KeyWatch(scheduler, this, topic, catalog, false))
                     .learn(catalog);
         }
     }
@@ -577,7 +583,7 @@ public final class TopicDirectory {
     private void useUnconfirmed(Topic topic, Catalog catalog) {
         trusted.learnUnconfirmedHosts(topic);
         if (topic.isEncrypted()) {
-            unconfirmedWatches.put(topic.firstPartition(), new KeyWatch(scheduler, this, topic, catalog, true));
+            unconfirmedWatches.put(NameAndId.of(topic), new KeyWatch(scheduler, this, topic, catalog, true));
         }
     }
 
