@@ -13,6 +13,7 @@ Five of those seconds were the wait for the holder's claim to run out. The rest 
 **The claim need not run out.** The first guess was that it must. But what producers log never depended on the timings, and a group's list of consumers is written before anybody gets a partition.
 Four answers did depend on them: that a batch is out of order, a table's takeover, a group's assignment, and offsets. In a cluster these wait for a look that began after the request, which costs one round trip.
 Heartbeats do not, so the successor waits 4 s longer before it gives up on a consumer. A gateway whose port is closed is therefore replaced at once, and a silent one after a question that waits 1.5 s.
+That count missed a fifth answer, which a second reading found: the acknowledgement of a kafkajs batch whose numbers the log has trimmed, since a successor may have used those. In a cluster it now always waits for a write of the claim (`ReplacedClaimTest`).
 
 **The probe** connects, shuts its side, and waits for the other to close. The kernel accepts for a frozen process, but does not close. It needs no TLS, login or new message.
 

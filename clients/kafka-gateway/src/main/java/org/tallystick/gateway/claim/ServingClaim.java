@@ -611,10 +611,13 @@ public final class ServingClaim {
 
     /**
      * Completes once {@link #doubtAbout} covers every takeover so far. Only a write shows a recovery, so it takes one after a time without
-     * a look. Like {@link #handover}, it is for this claim's thread, once confirmed.
+     * a look. It fails if there is a successor, which in a cluster no earlier look rules out. Like {@link #handover}, it is for this claim's
+     * thread, once confirmed.
      */
     public CompletableFuture<Void> whenRecoveriesAreKnown() {
-        return isValid() && Objects.equals(lapsedUntil, lapsedBeforeWrite) ? DONE : handover.writeAgain();
+        return !peers.isCluster() && isValid() && Objects.equals(lapsedUntil, lapsedBeforeWrite)
+                ? DONE
+                : handover.writeAgain();
     }
 
     /**
