@@ -106,8 +106,8 @@ public final class LogQueries {
                     // The two are asked side by side, so the checkpoint may be the newer.
                     boolean isNewer = checkpoint.head().height() > end.head().height();
                     var newest = isNewer ? checkpoint.positionIn(place.name()) : end.positionIn(place.name());
-                    var span = new LogSpan(
-                            checkpoint.trimPointIn(place.name()), newest, heads.answers() < trusted.members.quorum());
+                    boolean possiblyStale = Math.min(some.answers(), heads.answers()) < trusted.members.quorum();
+                    var span = new LogSpan(checkpoint.trimPointIn(place.name()), newest, possiblyStale);
                     return new Extent(span, end, isNewer || end.isCheckpoint());
                 });
     }

@@ -19,8 +19,11 @@ final class Assignment {
 
     boolean isPaused;
 
-    /** Whether it is paused until the key of its next message is found or ruled out. */
+    /** Whether it is paused until the key of its next message is found or ruled out, or it {@link #awaitsTopic}. */
     boolean isSetAside;
+
+    /** Whether it is set aside until its topic is confirmed, and not for a key. */
+    boolean awaitsTopic;
 
     /** That of the message for which the assignment before it was set aside. */
     long settledOffset = NO_OFFSET;

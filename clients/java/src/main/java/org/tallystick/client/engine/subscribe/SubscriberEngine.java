@@ -269,6 +269,10 @@ public final class SubscriberEngine {
         for (Assignment assignment : unconfirmed) {
             if (!topics.isUnconfirmed(assignment.topic)) {
                 assignment.isTopicUnconfirmed = false;
+                if (assignment.awaitsTopic) {
+                    assignment.awaitsTopic = false;
+                    readAgain(assignment, Assignment.NO_OFFSET);
+                }
             } else if (ifUnconfirmed.failure() == Failure.UNAVAILABLE) {
                 confirmTopic(name);
             } else {
@@ -454,6 +458,12 @@ public final class SubscriberEngine {
 
     /** Stops a partition. The application hears why after the messages that were verified before. */
     void stop(Assignment assignment, ClientException error) {
+        if (assignment.awaitsTopic) {
+            // The error of a partition that is set aside would be dropped.
+            assignment.awaitsTopic = false;
+            assignment.isSetAside = false;
+            assignment.isPaused = paused.contains(assignment.cursor.name);
+        }
         assignment.isStopped = true;
         assignment.fetcher.remove(assignment);
         backlog.add(new Item(assignment, null, null, error, scheduler.now()));
@@ -517,6 +527,10 @@ public final class SubscriberEngine {
             var origin = new RecordOrigin(assignment.cursor.partition, message.publisher(), message.sequence());
             plain = record.open(watch.keys().messageKey(record, origin), origin);
         } catch (MalformedException e) {
+            if (assignment.isTopicUnconfirmed) {
+                awaitTopic(assignment);
+                return;
+            }
             assignment.resumeAt = message.positionAfter();
             handler.onUnreadable(
                     new ClientException(message.openedAs(new byte[0]), Objects.requireNonNull(e.getMessage())));
@@ -553,6 +567,21 @@ public final class SubscriberEngine {
             }
             goOnAfterKey();
         });
+    }
+
+    /**
+     * A forged log may name a wrong key, or call a plain topic encrypted. So a record that it does not open is not passed over, but
+     * read again once the topic is confirmed.
+     */
+    private void awaitTopic(Assignment assignment) {
+        backlog.removeIf(item -> item.assignment.equals(assignment) && item.error == null);
+        assignment.hasDropped = true;
+        if (!assignment.isStopped) {
+            assignment.awaitsTopic = true;
+            assignment.isSetAside = true;
+            assignment.isPaused = true;
+            assignment.fetcher.remove(assignment);
+        }
     }
 
     private void goOnAfterKey() {

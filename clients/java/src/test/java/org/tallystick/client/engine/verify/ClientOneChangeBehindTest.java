@@ -24,14 +24,19 @@ import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.MemberSecret;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -313,6 +318,75 @@ class ClientOneChangeBehindTest {
 
         exchange.runUntil(() -> !app.gaps.isEmpty());
         assertThat(app.gaps).extracting(Gap::possiblyStale).containsExactly(true);
+    }
+
+    /** The honest members' heads have keys in use, and count. Their checkpoints do not, since no quorum answers a ping. */
+    @Test
+    void aSpanWhoseStartRestsOnTheThievesWordIsMarked() {
+        exchange.write(FIRST_ID, "trimmed");
+        exchange.trimEverything(FIRST_ID);
+        exchange.log.signWith(exchange.latestRoster, newKeys);
+        exchange.write(FIRST_ID, "kept");
+        exchange.offersShortcuts = false;
+        for (ScriptedNode honest : exchange.nodes.subList(2, 7)) {
+            honest.isDown = false;
+            honest.hears = request -> request instanceof ToNode.Ping ? null : request;
+        }
+        for (ScriptedNode thief : exchange.nodes.subList(0, 2)) {
+            thief.hears = request -> request instanceof ToNode.HeadProofQuery ? null : request;
+            thief.says = message -> message instanceof ToClient.LatestCheckpoint latest
+                    ? new ToClient.LatestCheckpoint(latest.id(), latest.partition(), null, null)
+                    : message;
+        }
+
+        LogSpan span = exchange.await(app.engine.queries().spanOfOffsets(FIRST));
+        assertThat(span.start().nextOffset()).isZero();
+        assertThat(span.end().nextOffset()).isEqualTo(2);
+        assertThat(span.possiblyStale()).isTrue();
+    }
+
+    @Test
+    void aRecordOfAnUnconfirmedTopicIsCalledUnreadableOnlyOnceTheTopicIsConfirmed() {
+        ScriptedExchange.App reader = readPlainRecordsOfAnUnconfirmedEncryptedTopic();
+        assertThat(reader.errors).isEmpty();
+
+        letTheHonestTakeOver();
+        exchange.runUntil(() -> reader.errors.size() >= 2);
+        assertThat(reader.errors)
+                .map(error -> error.unreadable().orElseThrow().offset())
+                .containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aSubscriberThatWaitsAtSuchARecordIsToldIfTheTopicWasForged() {
+        int trueHeight = exchange.log.of(Catalog.GOVERNANCE_PARTITION).size();
+        ScriptedExchange.App reader = readPlainRecordsOfAnUnconfirmedEncryptedTopic();
+        int forged = exchange.log.of(Catalog.GOVERNANCE_PARTITION).size() - trueHeight;
+        exchange.nodes.forEach(node -> node.hidesTheLast(Catalog.GOVERNANCE_PARTITION, forged));
+        letTheHonestTakeOver();
+
+        exchange.runUntil(() -> !reader.errors.isEmpty());
+        assertThat(reader.errors).extracting(ClientException::failure).containsExactly(Failure.NO_SUCH_TOPIC);
+    }
+
+    private ScriptedExchange.App readPlainRecordsOfAnUnconfirmedEncryptedTopic() {
+        exchange.nodes.forEach(node -> node.isDown = false);
+        ScriptedExchange.App owner = exchange.appOf(0, "desk");
+        exchange.await(owner.engine
+                .encryption()
+                .announce(MemberSecret.announcement(
+                        exchange.log.roster.exchange(), "member-0", List.of(exchange.log.authority(0)))));
+        CreateTopic command = new CreateTopic("member-0.payments", 1)
+                .with(new Access(AppSet.EVERYONE, AppSet.of("member-0")))
+                .encrypted();
+        int partition =
+                exchange.await(owner.engine.createTopic(command)).topic().firstPartition();
+        exchange.write(partition, "plain", "plain too");
+        HONEST.forEach(honest -> exchange.nodes.get(honest).crashes());
+        ScriptedExchange.App reader = exchange.appOf(0, "reader");
+        exchange.await(reader.subscriber().seek(new TopicPartition(command.name(), 0), Start.beginning()));
+        exchange.runFor(10_000);
+        return reader;
     }
 
     @Test
