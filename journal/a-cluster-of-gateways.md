@@ -21,6 +21,17 @@ That count missed a fifth answer, which a second reading found: the acknowledgem
 
 **A standby refuses a batch and then hangs up.** If the claim came to it between two batches, the second would otherwise overtake the first.
 
+## A third reading
+
+It gave three leads. The first is fixed. The other two have been neither run nor refuted, and are in the [known issues](../docs/known-issues.md#not-settled).
+
+1. **A heartbeat could be confirmed after the claim had run out.** The claim was checked when the request came. The answer then waited behind the app's other group requests, and behind the earlier answers of its connection.
+   So it could renew a consumer's session later than the successor allows for, and a partition could briefly have two owners. `LateHeartbeatTest` showed the late answer with a fetch in front of it and a frozen gateway, which needs no cluster.
+   The test's first draft passed without a fix, probably because the heartbeat had not left its socket before the freeze.
+   The claim is now checked again as the answer is written. If it has lapsed, the consumer gets `COORDINATOR_NOT_AVAILABLE`. A group's assignment can also wait behind an earlier answer of its connection, and is not checked again.
+2. **Two running gateways whose probes begin to be refused may take the claim from each other without end.** Each takes the other for stopped, and so takes over without a question. The one that is replaced at once looks for the holder again.
+3. **A Java producer's second batch in a partition may overtake its first,** if the first is stuck at a frozen holder and the successor gets the second. The first then fails, and the producer is told so.
+
 ## Measured
 
 `GatewayClusterTest` prints these. It has one Java producer at about 1,000 records a second and two consumers in a group, on shared and busy cores. Each figure is the worst record of one run.

@@ -68,6 +68,11 @@ final class GatewayMeters {
             }
 
             @Override
+            public ApiMessage recheck(ApiMessage answer) {
+                return handler.recheck(answer);
+            }
+
+            @Override
             public void close() {
                 connections.decrementAndGet();
                 handler.close();

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -106,6 +107,11 @@ final class RequestRouter implements RequestHandler {
                         new GroupCoordinator.Caller(
                                 Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory, connection));
         };
+    }
+
+    @Override
+    public ApiMessage recheck(ApiMessage answer) {
+        return answer instanceof HeartbeatResponseData heartbeat ? shared.coordinator.recheck(heartbeat) : answer;
     }
 
     private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software) {

@@ -183,6 +183,18 @@ public final class GroupCoordinator {
                 .thenCompose(answer -> answer.thenApply(ApiMessage.class::cast));
     }
 
+    /**
+     * Call it just before the answer is written. Either of these two outcomes renews the consumer's session, and a successor allows for
+     * that only while this gateway's claim can be valid.
+     */
+    public HeartbeatResponseData recheck(HeartbeatResponseData answer) {
+        Errors outcome = Errors.forCode(answer.errorCode());
+        boolean renewsSession = outcome == Errors.NONE || outcome == Errors.REBALANCE_IN_PROGRESS;
+        return renewsSession && !claim.isValid()
+                ? new HeartbeatResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
+                : answer;
+    }
+
     /** An offset can be committed only for a partition that exists, and that the app may read. */
     private CompletableFuture<Offsets> offsetsIn(AbstractRequest request) {
         Map<TopicPartition, Commit> commits =

@@ -395,8 +395,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         release(next.bytes);
         if (next.wantsAnswer) {
             ResponseHeader header = next.header.toResponseHeader();
-            ByteBuffer bytes = RequestUtils.serialize(
-                    header.data(), header.headerVersion(), next.answer, next.header.apiVersion());
+            ApiMessage answer = requestHandler == null ? next.answer : requestHandler.recheck(next.answer);
+            ByteBuffer bytes =
+                    RequestUtils.serialize(header.data(), header.headerVersion(), answer, next.header.apiVersion());
             int length = bytes.remaining();
             charge(length);
             channel.write(Unpooled.copyInt(length));

@@ -17,6 +17,9 @@ public interface RequestHandler {
     CompletableFuture<? extends ApiMessage> answer(
             RequestHeader header, AbstractRequest request, ClientSoftware software, long beganAtNanos);
 
+    /** What to send in place of an answer whose turn has come. It may have waited for long behind those before it. */
+    ApiMessage recheck(ApiMessage answer);
+
     void close();
 
     /** Opens sessions. */
