@@ -24,6 +24,9 @@ In `MadeUpRecoveryOnProcessesTest` seven real nodes followed recovery 1,000, aft
 The price is that the proof lapses once three of five signers have changed their keys. So nodes keep the best signatures that they see, `tally status` asks for new ones after the first change, and `tally` refuses the change that could be the last.
 One honest signature shows that a plan is a true one, but not that it is the only one of its number. The [threat model](../docs/threat-model.md#lost-disks-and-recovery) states what is left.
 
+A node at first followed at once if q of the keys were in use by its own roster, and otherwise waited for q − 1 peers. Seed 26 with `--rosters` on de3a9f41 showed that to be unsafe: a node had lost its disk, and by its old roster file
+the liars' keys and leaked retired ones were a quorum in use. It stored the made-up recovery 4 ms before it heard of the changes. Now a node always waits for q − 1 peers, without whom it could not vote anyway.
+
 ## Clients
 
 A plan holds one flat hash of all bases, so a client must fetch them all to check one: 54 bytes for each partition, or 324 KB for 6,000 (calculated). A Merkle root would be smaller, but plans that are already signed have none, and clients would need both ways.

@@ -22,7 +22,7 @@ final class Recoveries {
     /** By member, the number of the last recovery that it has stated. A bare word can only keep that member from being counted. */
     private final ByKey<Integer> stated;
 
-    /** By member, a proof that rests on retired keys, until it is checked against a roster that peers have vouched for. */
+    /** By member, a proof that may rest on retired keys, until it is checked against a roster that peers have vouched for. */
     private final Map<Integer, SignedRecovery> deferred = new TreeMap<>();
 
     // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
@@ -54,7 +54,7 @@ final class Recoveries {
         }
         boolean isNews = theirs.bases().number() > enacted().number()
                 || (theirs.bases().number() == enacted().number() && signers > signersInUse());
-        if (isNews && signers < shared.seat().quorum()) {
+        if (isNews && !shared.eligibility().isDiskVouchedFor()) {
             deferred.put(member, theirs);
             return false;
         }
@@ -62,8 +62,8 @@ final class Recoveries {
     }
 
     /**
-     * To a replica that has missed one change, the liars and that change's retired key are more than f keys in use. The peers that
-     * vouch for its disk have told it of the change. Returns true if it follows a further recovery now.
+     * To a replica that has missed changes, their retired keys are keys in use, and with the liars' they can be a quorum. The peers that
+     * vouch for its disk have told it of the changes. Returns true if it follows a further recovery now.
      */
     boolean takeDeferred() {
         if (deferred.isEmpty() || !shared.eligibility().isDiskVouchedFor()) {

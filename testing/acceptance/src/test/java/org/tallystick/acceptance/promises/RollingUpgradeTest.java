@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,8 @@ import org.tallystick.node.local.NodeLauncher;
 class RollingUpgradeTest {
     private static final LaunchOptions THIS_RELEASE =
             LaunchOptions.standard().withJvmOptions(RecordedExchange.NODE_OPTIONS);
+    private static final Pattern READY_NODE = Pattern.compile(
+            " (\\d+) +[\\d.]+[A-Za-z]*B .* next +2 \\(ready for 3(?:, but (\\d+) clients? [a-z ]+)?\\)");
     private static final String TOPIC = "across-the-vote";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -43,8 +46,7 @@ class RollingUpgradeTest {
             files = local.folder().path();
 
             upgradeUnderTheLoadOfOldApps();
-            assertThat(newTally("status").succeeded().out())
-                    .containsPattern("(?s)( next +2 \\(ready for 3, but \\d+ clients? [a-z ]+\\).*){7}");
+            everyNodeIsReadyAndCountsItsOldClients();
             List<String> published = voteWhileANewAppPublishes();
 
             assertThat(newTally("status").succeeded().out()).containsPattern("(?s)( next +3\\s.*){7}");
@@ -54,6 +56,16 @@ class RollingUpgradeTest {
                 assertThat(node.log()).contains(NextRelease.GREETED).doesNotContain("Rejected a message");
             }
         }
+    }
+
+    /** Of a node's clients, only the command itself is new. The old apps may have left a node while it restarted. */
+    private void everyNodeIsReadyAndCountsItsOldClients() {
+        String status = newTally("status").succeeded().out();
+        assertThat(status).contains("ready for 3, but");
+        assertThat(READY_NODE.matcher(status).results()).as(status).hasSize(7).allSatisfy(node -> {
+            int old = node.group(2) == null ? 0 : Integer.parseInt(node.group(2));
+            assertThat(old).isEqualTo(Integer.parseInt(node.group(1)) - 1);
+        });
     }
 
     private void upgradeUnderTheLoadOfOldApps() throws Exception {
