@@ -49,3 +49,18 @@ The first pair of runs collapsed on both sides. These are the other two of each,
 The worse calm was not told apart from the host, so this must be run again. No leader was replaced without a fault in those runs.
 In the runs on twelve cores a freeze cost 330 to 440 ms, and a power cut 11 s, of which about 5 passed before a node listened.
 Not done: 42,000 partitions and `stairs.yaml` were not run, a waking node still works through what was queued for it, and `Lateness` still has its own measure of silence.
+
+**The same comparison on a calm host.** bf23e545 and de3a9f41 ran in turn, pinned, at 25,000 messages a second in memory, with `pause.yaml` cut to 44 s, freezes of 3 s, and a tenth of the clients. The cores waited 1 to 34 s in a run. The newer code also has waves and the clients' quicker move.
+
+| | Before | Now |
+|---|---|---|
+| The calm p99, ms | 163, 41, 40 | 32, 28, 30 |
+| The slowest message with one frozen, ms | 857, 712, 543 | 420, 377, 467 |
+| The p99 of other traffic meanwhile, ms | 389, 281, 179 | 174, 131, 173 |
+| The slowest message with two frozen, ms | 604, 452, 517 | 506, 479, 317 |
+| Seconds until all are served, after all nodes were killed | 9.1, 8.2, 8.7 | 8.6, 8.3, 7.5 |
+
+So the worse calm was the host's. The targets of 300 ms and 5 s are still missed, and other traffic still suffers about five times its calm p99.
+
+**A story that had changed by accident.** `SlowViewsTest` delays what starts a view by 12 s. That used to be a `NewView`, and became any envelope with a lock's height, which holds up all later votes. So other partitions' repeated words cut every node off for a second 12 s, which the story never meant.
+It passed only because nodes found themselves cut off a few milliseconds before their timers fired, and punctual heartbeats reversed that order. It now delays only its own partition's start, with the same delays and assertions. The race remains: after a total silence of one period, an honest leader may be replaced.

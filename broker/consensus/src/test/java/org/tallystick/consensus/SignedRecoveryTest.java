@@ -79,6 +79,14 @@ class SignedRecoveryTest {
         exchange.start(group, 0, List.of(exchange.enacted(group, 1, EMPTY)));
         exchange.start(group, REBUILT, List.of());
         exchange.runFor(SECOND);
+        assertThat(exchange.node(group, REBUILT).replica.enactedRecovery())
+                .as("before it is sure of its roster")
+                .isZero();
+
+        // These have no signatures to show.
+        exchange.node(group, 0).isUp = false;
+        List.of(1, 2, 3).forEach(member -> exchange.start(group, member, List.of()));
+        exchange.runFor(SECOND);
 
         assertThat(exchange.node(group, REBUILT).replica.enactedRecovery()).isOne();
     }

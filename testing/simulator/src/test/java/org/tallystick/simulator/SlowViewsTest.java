@@ -11,6 +11,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
@@ -24,6 +25,15 @@ class SlowViewsTest extends SevenMemberStory {
 
     private void viewsTakeToStart(long micros) {
         exchange.network().delay(micros, (_, _, message) -> startsAView(message));
+    }
+
+    /** A delayed envelope holds up all later votes, so delaying those of other partitions would lengthen this one's round trips. */
+    private static boolean startsAViewOf(Topic topic, PeerMessage message) {
+        return message instanceof NewViews
+                || (message instanceof Envelope envelope
+                        && envelope.statements().stream()
+                                .anyMatch(said -> said instanceof Statement.LockHeight left
+                                        && left.partition() == topic.partitionId(0)));
     }
 
     private void assertAcknowledgedInTheEnd(Publication publication) {
@@ -73,8 +83,8 @@ class SlowViewsTest extends SevenMemberStory {
         // checkpoint.
         exchange.runFor(SECOND);
         exchange.cutPowerEverywhere();
-        exchange.network().delay(3 * SECOND / 2, (_, _, message) -> !startsAView(message));
-        viewsTakeToStart(12 * SECOND);
+        exchange.network().delay(3 * SECOND / 2, (_, _, message) -> !startsAViewOf(brief, message));
+        exchange.network().delay(12 * SECOND, (_, _, message) -> startsAViewOf(brief, message));
         exchange.startAll();
 
         assertThat(exchange.reaches(() -> endsInACheckpoint(brief), LONG_ENOUGH))
