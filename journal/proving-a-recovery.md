@@ -26,6 +26,7 @@ One honest signature shows that a plan is a true one, but not that it is the onl
 
 A node at first followed at once if q of the keys were in use by its own roster, and otherwise waited for q − 1 peers. Seed 26 with `--rosters` on de3a9f41 showed that to be unsafe: a node had lost its disk, and by its old roster file
 the liars' keys and leaked retired ones were a quorum in use. It stored the made-up recovery 4 ms before it heard of the changes. Now a node always waits for q − 1 peers, without whom it could not vote anyway.
+A reader of that fix found a second way: a heartbeat that was inspected under the old roster, and taken in after those peers had answered, kept its old count. The keys are now always counted again.
 
 ## Clients
 

@@ -54,7 +54,7 @@ final class Recoveries {
         }
         boolean isNews = theirs.bases().number() > enacted().number()
                 || (theirs.bases().number() == enacted().number() && signers > signersInUse());
-        if (isNews && !shared.eligibility().isDiskVouchedFor()) {
+        if (isNews) {
             deferred.put(member, theirs);
             return false;
         }
