@@ -151,10 +151,9 @@ public final class Core {
     public void onHeartbeat(int member, Heartbeat heartbeat, int recoverySigners) {
         Heartbeat.Survey survey = heartbeat.survey();
         if (survey != null && survey.askerBoot() == boot) {
-            boolean followsRecovery = recoveries.onSurvey(member, survey, recoverySigners);
+            recoveries.onSurvey(member, survey, recoverySigners);
             amnesia.onSurvey(member, survey);
-            followsRecovery |= recoveries.takeDeferred();
-            if (followsRecovery && follower != null) {
+            if (recoveries.takeDeferred() && follower != null) {
                 follower.onRecoveryLearned();
             }
         }

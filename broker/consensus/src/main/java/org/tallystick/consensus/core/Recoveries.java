@@ -42,23 +42,21 @@ final class Recoveries {
     /**
      * A node that missed a recovery, or has lost its disk since, takes it from any peer that shows the authorities' signatures. No number
      * of peers would do without those: seats can lie in turn, and a retired key can speak to a node that has not heard of the change (P2).
-     * Returns true if it follows a further recovery now.
+     * The proof waits for {@link #takeDeferred}, since it may have been inspected under an earlier roster.
      *
      * @param signers what {@link SignedRecovery#signersInUse} says of the survey's recovery
      */
-    boolean onSurvey(int member, Heartbeat.Survey survey, int signers) {
+    void onSurvey(int member, Heartbeat.Survey survey, int signers) {
         stated.set(member, Math.max(stated.get(member), survey.recovery().number()));
         SignedRecovery theirs = survey.signedRecovery();
         if (theirs == null || signers == 0) {
-            return false;
+            return;
         }
         boolean isNews = theirs.bases().number() > enacted().number()
                 || (theirs.bases().number() == enacted().number() && signers > signersInUse());
         if (isNews) {
             deferred.put(member, theirs);
-            return false;
         }
-        return take(theirs, signers);
     }
 
     /**
