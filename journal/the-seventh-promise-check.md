@@ -1,6 +1,6 @@
 # The seventh promise check
 
-This ran [the harness](../testing/promise-check/README.md), unchanged, after waves, the joint view change, the store's new layout and the client's start on one connection. Whoever ran it had read that code, and wrote none of it.
+This ran [the harness](../testing/promise-check/README.md), unchanged, after waves, the joint view change, the store's new layout and the client's start on one connection. Whoever ran it had read that code, and wrote none of it but [the last fix to recoveries](proving-a-recovery.md), which only the last two runs have.
 
 **No run lost, doubled, altered or reordered an acknowledged message, but for those that `loss` gives up on purpose. Two runs failed with the known issue NEW-KAFKA-70.**
 
@@ -22,7 +22,10 @@ Every run is listed, and none was repeated. The wait is the longest for an ackno
 | 9ccd9f35 | `loss` | 17239 | 7,890 | 6 s | 14 | Held |
 | 9ccd9f35 | `blackout` | 17239 | 25,115 |  | 28 | Held |
 | 9ccd9f35 | `network` | 17239 | 186,591 | 3 s |  | Held |
+| 2f28ae75 | `loss` | 20760 | 7,392 | 5 s | 14 | Held |
+| 2f28ae75 | `blackout` | 20760 | 25,628 |  | 28 | Held |
 
 ## Seeds
 
 Of the mixed seeds 552100000 to 552100399, two failed on the same code. Both were errors of the simulator: [a proposal that raced its key](a-proposal-that-raced-its-key.md), and [an audit of outdated keys](encrypted-topics.md#in-the-simulator).
+On 2f28ae75 the mixed seeds 663200000 to 663200299 all passed.
