@@ -25,6 +25,7 @@
     <module>clients/java-shaded</module>
     <module>broker/consensus</module>
     <module>broker/storage</module>
+    <module>broker/cold</module>
     <module>broker/serving</module>
     <module>broker/node</module>
     <module>clients/kafka-gateway</module>
@@ -89,6 +90,13 @@
         <groupId>com.github.ben-manes.caffeine</groupId>
         <artifactId>caffeine</artifactId>
         <version>3.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

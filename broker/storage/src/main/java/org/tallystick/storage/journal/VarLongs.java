@@ -29,13 +29,13 @@ public final class VarLongs {
     }
 
     /** With the bounds of {@link ByteReader#u64}. */
-    static long readU64(ByteReader in) {
+    public static long readU64(ByteReader in) {
         long value = read(in);
         MalformedException.require(value >>> 62 == 0, "a number is too large");
         return value;
     }
 
-    static int readUpTo(ByteReader in, int most) {
+    public static int readUpTo(ByteReader in, int most) {
         long value = read(in);
         MalformedException.require(value >= 0 && value <= most, "a number is too large");
         return (int) value;

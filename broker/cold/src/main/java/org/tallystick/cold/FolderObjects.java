@@ -1,0 +1,81 @@
+package org.tallystick.cold;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Objects as files. A put is durable when it returns, since the node's own copy may go afterwards. */
+public final class FolderObjects implements ObjectStore {
+    private static final String DRAFT_SUFFIX = ".draft";
+
+    private final Path root;
+
+    /** The folder must exist, so that a volume that is not mounted is an error and not an empty store. */
+    public FolderObjects(Path root) {
+        this.root = root;
+    }
+
+    @Override
+    public synchronized void put(String key, byte[] bytes) throws IOException {
+        Path file = pathOf(key);
+        Path folder = Objects.requireNonNull(file.getParent());
+        Files.createDirectories(folder);
+        // One name for the folder, so that crashes leave one draft at most.
+        Path draft = folder.resolve(DRAFT_SUFFIX);
+        Files.write(draft, bytes);
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        for (Path changed = folder; changed != null && changed.startsWith(root); changed = changed.getParent()) {
+            sync(changed);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, int maxBytes) throws IOException {
+        try (InputStream in = Files.newInputStream(pathOf(key))) {
+            return Optional.of(ObjectStore.readAtMost(in, key, maxBytes));
+        } catch (NoSuchFileException none) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public List<String> list(String folder, String after, int limit) throws IOException {
+        try (Stream<Path> files = Files.list(pathOf(folder))) {
+            return files.map(file -> folder + file.getFileName())
+                    .filter(key -> key.compareTo(after) > 0 && !key.endsWith(DRAFT_SUFFIX))
+                    .sorted()
+                    .limit(limit)
+                    .toList();
+        } catch (NoSuchFileException none) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        Files.deleteIfExists(pathOf(key));
+    }
+
+    private Path pathOf(String key) throws IOException {
+        if (!Files.isDirectory(root)) {
+            throw new IOException("The folder for cold history, " + root + ", is not there. Is its volume mounted?");
+        }
+        return root.resolve(key);
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}
