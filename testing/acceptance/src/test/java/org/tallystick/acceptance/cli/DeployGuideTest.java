@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +69,22 @@ class DeployGuideTest {
         } finally {
             nodes.forEach(TallyProcess::close);
         }
+    }
+
+    @Test
+    void everyLinkInTheArchiveLeadsToAFileInIt() throws IOException {
+        var relativeLink = Pattern.compile("]\\(([^)#: ]+)[)#]");
+        var targets = new ArrayList<Path>();
+        try (Stream<Path> files = Files.walk(root.resolve("tallystick"))) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                relativeLink
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+            }
+        }
+        assertThat(targets).hasSizeGreaterThan(100).filteredOn(Files::notExists).isEmpty();
     }
 
     private void follow(DeployGuide.Block block) throws IOException {
