@@ -19,11 +19,12 @@ Acknowledgements stay with `ProofScreen`, which spares the slices that were unde
 **What a second reading found.** A true trim point after a forged range let the next range pass for its confirmation, so such a jump now ends in an error once the roster grows.
 A forged topic could escape its mark by taking a lost topic's partition IDs, or displace a true topic whose IDs it claimed. And three callers kept values from a catalog that was marked as possibly stale. They now use `Governance.readProven`.
 
-**What a third reading found.** It gave four leads. Tests confirmed the first two, which are fixed. The others were neither run nor refuted, and are in the known issues.
+**What a third reading found.** It gave four leads. Tests confirmed the first three, which are fixed. The last was neither run nor refuted, and is in the known issues.
 
 - `span` took its mark from the heads alone. When the gate had stripped the honest checkpoints, a liar's "none" gave too early a start without a mark. The checkpoints now need a quorum too.
 - A record of an unconfirmed encrypted topic was reported as unreadable and passed over, though the log that calls the topic encrypted and names its keys may be forged. The partition now waits at that record, and reads it again once the topic is confirmed. The price is that a spoilt record holds up its partition until then. A missing key already waited for a quorum.
-- An unconfirmed trim point can raise `KnownRecovery.number`, which never falls, so that subscriber would mark everything from then on.
+- A forged trim point raised `KnownRecovery.number`, which never fell. That subscriber then marked every message of the group as possibly stale, in its other partitions too, and went on asking a quorum for ever.
+  No wrong message came of it. A number that only a certificate has shown is now forgotten when the roster grows, and a quorum is asked again.
 - `MemberClocks` believes f + 1 members, and two liars with one missed retired key are as many.
 
 **What else was weighed.**

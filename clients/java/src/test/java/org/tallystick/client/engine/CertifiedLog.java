@@ -206,6 +206,11 @@ public final class CertifiedLog {
         view++;
     }
 
+    /** Later certificates name this view, whether or not its recovery has taken place. */
+    public void nameView(long named) {
+        view = named;
+    }
+
     int recovery() {
         return recoveries.size();
     }

@@ -24,6 +24,9 @@ public final class KnownRecovery {
     private int number;
     private boolean isConfirmed;
 
+    /** The roster's epoch when a certificate last raised the number. */
+    private int shownInEpoch;
+
     public KnownRecovery(TrustedRoster trusted, int group) {
         this.trusted = trusted;
         this.group = group;
@@ -55,6 +58,7 @@ public final class KnownRecovery {
      * is put off while a quorum says that it has not enacted that (P6).
      */
     public void conclude(List<Integer> stated) {
+        forgetWhatRetiredKeysShowed();
         RecoveryBases proven = trusted.recoveryOf(group);
         if (proven.number() <= number || !isLastForAQuorum(number, stated)) {
             bases = proven;
@@ -66,7 +70,19 @@ public final class KnownRecovery {
 
     /** A verified certificate of a recovery's views proves that recovery, though not what it kept. */
     void onProven(long recovery) {
-        number = Math.max(number, Math.toIntExact(recovery));
+        forgetWhatRetiredKeysShowed();
+        if (recovery > number) {
+            number = Math.toIntExact(recovery);
+            shownInEpoch = trusted.roster().epoch();
+        }
+    }
+
+    /** To a client that had missed a change of keys, thieves can have shown any recovery. If it was a true one, a quorum will name it. */
+    private void forgetWhatRetiredKeysShowed() {
+        if (number > bases.number() && shownInEpoch < trusted.roster().epoch()) {
+            number = bases.number();
+            isConfirmed = false;
+        }
     }
 
     /** False if a batch may be a lost one, for all that it knows. */

@@ -3,6 +3,8 @@ package org.tallystick.client.engine.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+import static org.tallystick.client.engine.ScriptedExchange.SECOND;
+import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
@@ -42,6 +45,7 @@ import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -257,6 +261,29 @@ class ClientOneChangeBehindTest {
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
     }
 
+    /** The other partition has read nothing on the thieves' word. */
+    @Test
+    void aRecoveryThatOnlyAForgedTrimPointShowedIsForgottenWithItsKeys() {
+        var subscriber = startReadingWithAQuorum();
+        exchange.await(subscriber.seek(SECOND, Start.beginning()));
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        exchange.write(FIRST_ID, "hidden");
+        exchange.log.nameView(LeaderSchedule.firstViewOf(1, 7));
+        exchange.trimEverything(FIRST_ID);
+        exchange.nodes.subList(0, 2).forEach(thief -> thief.isDown = false);
+        exchange.runUntil(() -> !app.gaps.isEmpty());
+        assertThat(app.gaps).extracting(Gap::possiblyStale).containsExactly(true);
+
+        exchange.log.nameView(0);
+        letTheHonestTakeOver();
+        exchange.runFor(60_000);
+        exchange.write(SECOND_ID, "later");
+        exchange.runUntil(() -> app.messages.size() == 2);
+
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
+        assertThat(app.messages).extracting(Message::possiblyStale).containsExactly(false, false);
+    }
+
     @Test
     void aForgedTopicDoesNotDisplaceOneWhosePartitionsItClaims() {
         exchange.log.signWith(exchange.latestRoster, newKeys);
@@ -435,13 +462,15 @@ class ClientOneChangeBehindTest {
                                 .anyMatch(field -> holdsAProof(field.getGenericType(), seen)));
     }
 
-    private void startReadingWithAQuorum() {
+    private SubscriberEngine startReadingWithAQuorum() {
         exchange.runFor(100);
         exchange.nodes.forEach(node -> node.isDown = false);
         exchange.write(FIRST_ID, "true");
-        app.subscriber().seek(FIRST, Start.beginning());
+        SubscriberEngine subscriber = app.subscriber();
+        subscriber.seek(FIRST, Start.beginning());
         exchange.runUntil(() -> !app.messages.isEmpty());
         HONEST.forEach(honest -> exchange.nodes.get(honest).crashes());
+        return subscriber;
     }
 
     private void letTheHonestTakeOver() {
