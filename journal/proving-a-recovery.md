@@ -28,6 +28,16 @@ A node at first followed at once if q of the keys were in use by its own roster,
 the liars' keys and leaked retired ones were a quorum in use. It stored the made-up recovery 4 ms before it heard of the changes. Now a node always waits for q − 1 peers, without whom it could not vote anyway.
 A reader of that fix found a second way: a heartbeat that was inspected under the old roster, and taken in after those peers had answered, kept its old count. The keys are now always counted again.
 
+A third reading, as the holder of two seats and of all retired keys, found nothing new. It tried these:
+
+| Attempt | Why it fails |
+|---|---|
+| Overwrite an honest peer's waiting proof, with its retired key | Once the node has that peer's survey it has its roster too, and `Core.hears` drops the thief. |
+| Be counted among the q − 1 before the change is heard of | `hasAnswered` goes with the key. |
+| Have an honest proof judged by the old roster, and so dropped | Its sender's connection tells of the change first. |
+| Replace the enacted plan by a rival of its number with more signatures | Only equal bases are kept. |
+| Be all of the first q − 1, with peers that have lost the change too | That works, and is [assumption 3](../docs/reference/protocol.md#what-this-assumes). The latest roster file rules it out. |
+
 ## Clients
 
 A plan holds one flat hash of all bases, so a client must fetch them all to check one: 54 bytes for each partition, or 324 KB for 6,000 (calculated). A Merkle root would be smaller, but plans that are already signed have none, and clients would need both ways.

@@ -222,6 +222,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-client-83](bug-new-client-83.md) | NEW-CLIENT-83: after a recovery that loses a rival process's messages, a publisher gets a needless `OUTCOME_UNKNOWN` (open) |
 | [bug-new-client-90](bug-new-client-90.md) | NEW-CLIENT-90: a subscriber refused for ever the batches that a later recovery had brought back |
 | [bug-new-client-100](bug-new-client-100.md) | NEW-CLIENT-100: a client that is one change behind takes forged proofs |
+| [bug-new-client-101](bug-new-client-101.md) | NEW-CLIENT-101: a forged trim point marked a subscriber's messages for ever |
+| [bug-new-client-102](bug-new-client-102.md) | NEW-CLIENT-102: liars who vouched for a wrong clock let messages overtake a refused one |
 | [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept |
 | [a-used-up-count-of-saves](a-used-up-count-of-saves.md) | A thief used up a group's count of saves, and the next save under a fresh key spoilt its positions for good |
 | [bug-lib-1](bug-lib-1.md) | LIB-1: once about 900 saves had piled up, all later ones hung in silence |

@@ -19,7 +19,7 @@ Acknowledgements stay with `ProofScreen`, which spares the slices that were unde
 **What a second reading found.** A true trim point after a forged range let the next range pass for its confirmation, so such a jump now ends in an error once the roster grows.
 A forged topic could escape its mark by taking a lost topic's partition IDs, or displace a true topic whose IDs it claimed. And three callers kept values from a catalog that was marked as possibly stale. They now use `Governance.readProven`.
 
-**What a third reading found.** It gave four leads. Tests confirmed the first two, which are fixed. The others were neither run nor refuted, and are in the known issues.
+**What a third reading found.** It gave four leads. Tests confirmed the first two, which are fixed. The others were real too, and are [NEW-CLIENT-101](bug-new-client-101.md) and [NEW-CLIENT-102](bug-new-client-102.md).
 
 - `span` took its mark from the heads alone. When the gate had stripped the honest checkpoints, a liar's "none" gave too early a start without a mark. The checkpoints now need a quorum too.
 - A record of an unconfirmed encrypted topic was reported as unreadable and passed over, though the log that calls the topic encrypted and names its keys may be forged. The partition now waits at that record, and reads it again once the topic is confirmed. The price is that a spoilt record holds up its partition until then. A missing key already waited for a quorum.

@@ -202,6 +202,10 @@ public final class CertifiedLog {
         statedRecovery = recovery();
     }
 
+    public void enterView(long other) {
+        view = other;
+    }
+
     public void changeView() {
         view++;
     }

@@ -121,10 +121,19 @@ final class PublisherIds implements Sequencer.Ids {
         return publisher.isExpiredAt(timeIn(partition, scheduler.wallMillis() + MARGIN_MILLIS));
     }
 
-    /** By this client's clock and the members', allowing for others that run behind. Its own alone may have stepped ahead. */
+    /** By this client's clock and a quorum's, allowing for others that run behind. Its own alone may have stepped ahead. */
     @Override
     public boolean hasSurelyExpired(PublisherId publisher, int partition) {
-        long clockMillis = Math.min(scheduler.wallMillis(), clocks.dateMillis());
+        return hasExpiredBy(clocks.confirmedDateMillis(), publisher, partition);
+    }
+
+    /** P2: to leave the ID might let later messages overtake its failed slices, and to stay might be in vain. So a quorum is asked. */
+    private boolean isExpiryUnconfirmed(PublisherId publisher, int partition) {
+        return hasExpiredBy(clocks.dateMillis(), publisher, partition) && !hasSurelyExpired(publisher, partition);
+    }
+
+    private boolean hasExpiredBy(long membersMillis, PublisherId publisher, int partition) {
+        long clockMillis = Math.min(scheduler.wallMillis(), membersMillis);
         return publisher.isExpiredAt(timeIn(partition, clockMillis - MARGIN_MILLIS));
     }
 
@@ -133,13 +142,20 @@ final class PublisherIds implements Sequencer.Ids {
      * So nothing is signed under an ID of its own drawing until the members' clocks, or the partition's time, show it to be valid.
      */
     boolean maySignUnder(PublisherId publisher, int partition) {
-        return !areRenewed()
-                || clocks.dateMillis() >= validFromMillis(publisher)
+        return !areRenewed() || (isValidYet(publisher, partition) && !isExpiryUnconfirmed(publisher, partition));
+    }
+
+    private boolean isValidYet(PublisherId publisher, int partition) {
+        return clocks.dateMillis() >= validFromMillis(publisher)
                 || certifiedMillis.getOrDefault(partition, 0L) >= validFromMillis(publisher);
     }
 
-    void askClocksAbout(PublisherId publisher, Route route, Runnable whenDone) {
-        clocks.ask(route, validFromMillis(publisher), whenDone);
+    void askClocksAbout(PublisherId publisher, int partition, Route route, Runnable whenDone) {
+        if (isExpiryUnconfirmed(publisher, partition)) {
+            clocks.askAQuorum(route, whenDone);
+        } else {
+            clocks.ask(route, validFromMillis(publisher), whenDone);
+        }
     }
 
     private static long validFromMillis(PublisherId publisher) {

@@ -262,7 +262,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void awaitClocks(Sequencer<PendingMessage> sequencer) {
         if (awaitingClocks.isEmpty()) {
-            ids.askClocksAbout(sequencer.nextPublisher(), route, this::onClocks);
+            ids.askClocksAbout(sequencer.nextPublisher(), sequencer.partition, route, this::onClocks);
         }
         awaitingClocks.add(sequencer);
     }

@@ -14,7 +14,7 @@ import org.tallystick.ledger.wire.ToNode;
 
 /**
  * How late it is at least, by the members' clocks. A publisher checks its own clock against that before it signs, because a slice
- * that is dated far ahead can be neither logged nor cancelled until its time comes.
+ * that is dated far ahead holds its row until its time comes, and at format level 1 is not even logged before.
  *
  * <p>What has been learnt runs on with the monotonic clock. So the members are asked once, and again only if the app's clock steps ahead.
  */
@@ -26,13 +26,59 @@ public final class MemberClocks {
     /** The date when the monotonic clock read 0. */
     private long originMillis = UNKNOWN;
 
+    /** The same by the last quorum that has answered. */
+    private long confirmedOriginMillis = UNKNOWN;
+
     MemberClocks(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    /** Far in the past until they have been asked. */
+    /** Far in the past until they have been asked. To a client that hears no honest member, liars can vouch for its own wrong clock. */
     public long dateMillis() {
         return originMillis + monotonicMillis();
+    }
+
+    /** A date that an honest member's clock has reached. It is far in the past until {@link #askAQuorum} has succeeded. */
+    public long confirmedDateMillis() {
+        return confirmedOriginMillis + monotonicMillis();
+    }
+
+    /**
+     * The word of f + 1 is not enough for what safety rests on, since one of their keys may have been retired. A quorum tells of that,
+     * and then at most f of it lie. Its date replaces whatever fewer have said. Calls back at the end of a turn, even without one.
+     */
+    public void askAQuorum(Route route, Runnable whenDone) {
+        route.standings.askForAQuorum(reports -> {
+            if (!reports.isEmpty()) {
+                confirm(
+                        route,
+                        reports.stream().map(one -> originOf(one.dateMillis())).toList(),
+                        whenDone);
+                return;
+            }
+            var origins = new AnswersByKey<Long>(route);
+            QuorumQuery.run(
+                    route,
+                    ToNode.ClockQuery::new,
+                    (member, answer) -> answer instanceof ToClient.ClockReading reading
+                            && origins.add(member, originOf(reading.dateMillis())),
+                    route.members.quorum(),
+                    answers -> confirm(route, origins.values(), whenDone));
+        });
+    }
+
+    private void confirm(Route route, List<Long> origins, Runnable whenDone) {
+        if (origins.size() >= route.members.quorum()) {
+            confirmedOriginMillis =
+                    origins.stream().sorted(Comparator.reverseOrder()).toList().get(route.members.maxFaulty());
+            originMillis = confirmedOriginMillis;
+        }
+        scheduler.later(whenDone);
+    }
+
+    /** A date beyond the app's own would vouch for a step that its clock has yet to take. */
+    private long originOf(long statedMillis) {
+        return Math.min(statedMillis, scheduler.wallMillis()) - monotonicMillis();
     }
 
     private boolean hasReached(long origin, long dateMillis) {
@@ -118,8 +164,7 @@ public final class MemberClocks {
             outstanding--;
             boolean agrees = false;
             if (answer instanceof ToClient.ClockReading reading) {
-                // A date beyond the app's own would vouch for a step that its clock has yet to take.
-                long origin = Math.min(reading.dateMillis(), scheduler.wallMillis()) - monotonicMillis();
+                long origin = originOf(reading.dateMillis());
                 origins.add(origin);
                 origins.sort(Comparator.reverseOrder());
                 agrees = hasReached(origin, dateMillis);

@@ -12,6 +12,8 @@ import org.tallystick.ledger.proof.KeptHead;
  * there has been none since, so that takes a quorum's word: a quorum enacts a recovery, and shares an honest member with any other.
  */
 public final class KnownRecovery {
+    private static final int UNCONFIRMED = Integer.MAX_VALUE;
+
     private final TrustedRoster trusted;
     private final int group;
 
@@ -21,8 +23,12 @@ public final class KnownRecovery {
     /** Every delivered batch is judged by it. */
     private final Map<Integer, KeptHead> keptByPartition = new HashMap<>(0);
 
-    private int number;
-    private boolean isConfirmed;
+    /** The latest that a certificate has shown, and the roster's epoch under which that passed. */
+    private int shown;
+
+    private int shownInEpoch;
+    /** A quorum has named no later one than this. */
+    private int confirmed = UNCONFIRMED;
 
     public KnownRecovery(TrustedRoster trusted, int group) {
         this.trusted = trusted;
@@ -31,7 +37,7 @@ public final class KnownRecovery {
 
     /** 0 if it knows of none. */
     public int number() {
-        return number;
+        return shownInEpoch == trusted.roster().epoch() ? Math.max(bases.number(), shown) : bases.number();
     }
 
     /**
@@ -42,7 +48,7 @@ public final class KnownRecovery {
     public boolean isSettledBy(List<Integer> stated) {
         int proven = trusted.recoveryOf(group).number();
         long inIt = stated.stream().filter(theirs -> theirs >= proven).count();
-        return isLastForAQuorum(number, stated)
+        return isLastForAQuorum(number(), stated)
                 || (isLastForAQuorum(proven, stated) && inIt > trusted.members.maxFaulty());
     }
 
@@ -56,26 +62,29 @@ public final class KnownRecovery {
      */
     public void conclude(List<Integer> stated) {
         RecoveryBases proven = trusted.recoveryOf(group);
-        if (proven.number() <= number || !isLastForAQuorum(number, stated)) {
+        if (proven.number() <= number() || !isLastForAQuorum(number(), stated)) {
             bases = proven;
-            number = Math.max(number, proven.number());
             keptByPartition.clear();
         }
-        isConfirmed = isSettledBy(stated);
+        confirmed = isSettledBy(stated) ? number() : UNCONFIRMED;
     }
 
-    /** A verified certificate of a recovery's views proves that recovery, though not what it kept. */
+    /**
+     * A verified certificate of a recovery's views proves that recovery, though not what it kept. That holds until the roster grows,
+     * as it may then turn out to have been made with retired keys. A quorum names a true recovery anyway.
+     */
     void onProven(long recovery) {
-        number = Math.max(number, Math.toIntExact(recovery));
+        shown = Math.max(number(), Math.toIntExact(recovery));
+        shownInEpoch = trusted.roster().epoch();
     }
 
     /** False if a batch may be a lost one, for all that it knows. */
     public boolean isSure() {
-        return isConfirmed && bases.number() == number;
+        return isLast(bases.number());
     }
 
     boolean isLast(long recovery) {
-        return isConfirmed && number == recovery;
+        return confirmed <= recovery && number() == recovery;
     }
 
     /** Null if it does not know what any recovery kept. */

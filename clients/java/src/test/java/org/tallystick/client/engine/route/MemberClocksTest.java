@@ -157,6 +157,23 @@ class MemberClocksTest {
         assertThat(exchange.loggedTexts(ScriptedExchange.FIRST_ID)).containsExactly("release");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPublisherLeavesTheIdOfARefusedSliceOnceAQuorumShowsThatItHasExpired(boolean isRelayed) {
+        exchange.offersShortcuts = isRelayed;
+        PublisherEngine publisher = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
+        exchange.nodes.forEach(
+                node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.OVER_QUOTA));
+        exchange.failureOf(publisher.send(text("hold")));
+        exchange.nodes.forEach(node -> node.answersInstead = slice -> null);
+        misread(-DAY_MILLIS, exchange.nodes.subList(1, 3));
+        exchange.runFor(2 * 3_600_000);
+
+        assertThat(millisUntil(publisher.send(text("release")))).isLessThan(20);
+        assertThat(exchange.log.slices(ScriptedExchange.FIRST_ID))
+                .noneMatch(slice -> slice.publisher().isExpiredAt(exchange.wallMillis()));
+    }
+
     private CompletableFuture<?> publish(ClientOptions options) {
         return exchange.app(options)
                 .engine

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
@@ -42,11 +43,13 @@ import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -257,6 +260,61 @@ class ClientOneChangeBehindTest {
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
     }
 
+    /** The thieves' checkpoint is in a view of a recovery that has never been. */
+    @Test
+    void aForgedTrimPointLeavesNoMarkOnOtherPartitionsOnceTheClientKnowsOfTheLastChange() {
+        var subscriber = startReadingWithAQuorum();
+        exchange.await(subscriber.seek(ScriptedExchange.SECOND, Start.beginning()));
+        exchange.runFor(5_000);
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        exchange.log.enterView(LeaderSchedule.firstViewOf(1, 7));
+        exchange.write(FIRST_ID, "forged");
+        exchange.trimEverything(FIRST_ID);
+        exchange.nodes.subList(0, 2).forEach(liar -> liar.isDown = false);
+        exchange.runUntil(() -> !app.gaps.isEmpty());
+
+        exchange.log.enterView(0);
+        letTheHonestTakeOver();
+        exchange.runFor(30_000);
+        exchange.write(ScriptedExchange.SECOND_ID, "later");
+        exchange.runUntil(() -> app.texts().contains("later"));
+
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
+        assertThat(app.messages).extracting(Message::possiblyStale).containsExactly(false, false);
+    }
+
+    /** By the app's clock and the thieves', the ID of the refused slice is over. By the honest members' a liar can still have it logged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void thievesWhoVouchForAWrongClockLetNothingOvertakeARefusedSlice(boolean useTheRetiredKey) {
+        exchange.nodes.forEach(node -> node.isDown = false);
+        var publisher = app.engine.newPublisher(PublisherOptions.DEFAULT);
+        exchange.nodes.forEach(
+                node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.OVER_QUOTA));
+        exchange.failureOf(publisher.send(ScriptedExchange.text("hold")));
+        exchange.nodes.forEach(node -> node.answersInstead = slice -> null);
+
+        HONEST.forEach(honest -> exchange.nodes.get(honest).crashes());
+        if (!useTheRetiredKey) {
+            exchange.nodes.get(LAST_ROTATED).crashes();
+        }
+        exchange.isOrdering = false;
+        app.clockErrorMillis = 86_400_000;
+        Stream.of(0, 1, LAST_ROTATED).forEach(thief -> exchange.nodes.get(thief).clockErrorMillis = 86_400_000);
+        exchange.runFor(1);
+        publisher.send(ScriptedExchange.text("under the next ID").withPartition(1));
+        exchange.runFor(5_000);
+        var receipt = publisher.send(ScriptedExchange.text("release"));
+        exchange.runFor(10_000);
+
+        exchange.isOrdering = true;
+        letTheHonestTakeOver();
+        exchange.await(receipt);
+        exchange.offer(exchange.home().received.get(0).slice());
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("release");
+    }
+
     @Test
     void aForgedTopicDoesNotDisplaceOneWhosePartitionsItClaims() {
         exchange.log.signWith(exchange.latestRoster, newKeys);
@@ -435,13 +493,15 @@ class ClientOneChangeBehindTest {
                                 .anyMatch(field -> holdsAProof(field.getGenericType(), seen)));
     }
 
-    private void startReadingWithAQuorum() {
+    private SubscriberEngine startReadingWithAQuorum() {
         exchange.runFor(100);
         exchange.nodes.forEach(node -> node.isDown = false);
         exchange.write(FIRST_ID, "true");
-        app.subscriber().seek(FIRST, Start.beginning());
+        SubscriberEngine subscriber = app.subscriber();
+        subscriber.seek(FIRST, Start.beginning());
         exchange.runUntil(() -> !app.messages.isEmpty());
         HONEST.forEach(honest -> exchange.nodes.get(honest).crashes());
+        return subscriber;
     }
 
     private void letTheHonestTakeOver() {
