@@ -202,12 +202,13 @@ public final class CertifiedLog {
         statedRecovery = recovery();
     }
 
-    public void enterView(long other) {
-        view = other;
-    }
-
     public void changeView() {
         view++;
+    }
+
+    /** Later certificates name this view, whether or not its recovery has taken place. */
+    public void nameView(long named) {
+        view = named;
     }
 
     int recovery() {

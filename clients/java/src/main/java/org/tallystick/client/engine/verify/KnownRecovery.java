@@ -12,8 +12,6 @@ import org.tallystick.ledger.proof.KeptHead;
  * there has been none since, so that takes a quorum's word: a quorum enacts a recovery, and shares an honest member with any other.
  */
 public final class KnownRecovery {
-    private static final int UNCONFIRMED = Integer.MAX_VALUE;
-
     private final TrustedRoster trusted;
     private final int group;
 
@@ -23,12 +21,11 @@ public final class KnownRecovery {
     /** Every delivered batch is judged by it. */
     private final Map<Integer, KeptHead> keptByPartition = new HashMap<>(0);
 
-    /** The latest that a certificate has shown, and the roster's epoch under which that passed. */
-    private int shown;
+    private int number;
+    private boolean isConfirmed;
 
+    /** The roster's epoch when a certificate last raised the number. */
     private int shownInEpoch;
-    /** A quorum has named no later one than this. */
-    private int confirmed = UNCONFIRMED;
 
     public KnownRecovery(TrustedRoster trusted, int group) {
         this.trusted = trusted;
@@ -37,7 +34,7 @@ public final class KnownRecovery {
 
     /** 0 if it knows of none. */
     public int number() {
-        return shownInEpoch == trusted.roster().epoch() ? Math.max(bases.number(), shown) : bases.number();
+        return number;
     }
 
     /**
@@ -48,7 +45,7 @@ public final class KnownRecovery {
     public boolean isSettledBy(List<Integer> stated) {
         int proven = trusted.recoveryOf(group).number();
         long inIt = stated.stream().filter(theirs -> theirs >= proven).count();
-        return isLastForAQuorum(number(), stated)
+        return isLastForAQuorum(number, stated)
                 || (isLastForAQuorum(proven, stated) && inIt > trusted.members.maxFaulty());
     }
 
@@ -61,30 +58,40 @@ public final class KnownRecovery {
      * is put off while a quorum says that it has not enacted that (P6).
      */
     public void conclude(List<Integer> stated) {
+        forgetWhatRetiredKeysShowed();
         RecoveryBases proven = trusted.recoveryOf(group);
-        if (proven.number() <= number() || !isLastForAQuorum(number(), stated)) {
+        if (proven.number() <= number || !isLastForAQuorum(number, stated)) {
             bases = proven;
+            number = Math.max(number, proven.number());
             keptByPartition.clear();
         }
-        confirmed = isSettledBy(stated) ? number() : UNCONFIRMED;
+        isConfirmed = isSettledBy(stated);
     }
 
-    /**
-     * A verified certificate of a recovery's views proves that recovery, though not what it kept. That holds until the roster grows,
-     * as it may then turn out to have been made with retired keys. A quorum names a true recovery anyway.
-     */
+    /** A verified certificate of a recovery's views proves that recovery, though not what it kept. */
     void onProven(long recovery) {
-        shown = Math.max(number(), Math.toIntExact(recovery));
-        shownInEpoch = trusted.roster().epoch();
+        forgetWhatRetiredKeysShowed();
+        if (recovery > number) {
+            number = Math.toIntExact(recovery);
+            shownInEpoch = trusted.roster().epoch();
+        }
+    }
+
+    /** To a client that had missed a change of keys, thieves can have shown any recovery. If it was a true one, a quorum will name it. */
+    private void forgetWhatRetiredKeysShowed() {
+        if (number > bases.number() && shownInEpoch < trusted.roster().epoch()) {
+            number = bases.number();
+            isConfirmed = false;
+        }
     }
 
     /** False if a batch may be a lost one, for all that it knows. */
     public boolean isSure() {
-        return isLast(bases.number());
+        return isConfirmed && bases.number() == number;
     }
 
     boolean isLast(long recovery) {
-        return confirmed <= recovery && number() == recovery;
+        return isConfirmed && number == recovery;
     }
 
     /** Null if it does not know what any recovery kept. */

@@ -3,6 +3,8 @@ package org.tallystick.client.engine.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+import static org.tallystick.client.engine.ScriptedExchange.SECOND;
+import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -260,24 +262,24 @@ class ClientOneChangeBehindTest {
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
     }
 
-    /** The thieves' checkpoint is in a view of a recovery that has never been. */
+    /** The other partition has read nothing on the thieves' word. */
     @Test
-    void aForgedTrimPointLeavesNoMarkOnOtherPartitionsOnceTheClientKnowsOfTheLastChange() {
+    void aRecoveryThatOnlyAForgedTrimPointShowedIsForgottenWithItsKeys() {
         var subscriber = startReadingWithAQuorum();
-        exchange.await(subscriber.seek(ScriptedExchange.SECOND, Start.beginning()));
-        exchange.runFor(5_000);
+        exchange.await(subscriber.seek(SECOND, Start.beginning()));
         exchange.nodes.forEach(ScriptedNode::crashes);
-        exchange.log.enterView(LeaderSchedule.firstViewOf(1, 7));
-        exchange.write(FIRST_ID, "forged");
+        exchange.write(FIRST_ID, "hidden");
+        exchange.log.nameView(LeaderSchedule.firstViewOf(1, 7));
         exchange.trimEverything(FIRST_ID);
-        exchange.nodes.subList(0, 2).forEach(liar -> liar.isDown = false);
+        exchange.nodes.subList(0, 2).forEach(thief -> thief.isDown = false);
         exchange.runUntil(() -> !app.gaps.isEmpty());
+        assertThat(app.gaps).extracting(Gap::possiblyStale).containsExactly(true);
 
-        exchange.log.enterView(0);
+        exchange.log.nameView(0);
         letTheHonestTakeOver();
-        exchange.runFor(30_000);
-        exchange.write(ScriptedExchange.SECOND_ID, "later");
-        exchange.runUntil(() -> app.texts().contains("later"));
+        exchange.runFor(60_000);
+        exchange.write(SECOND_ID, "later");
+        exchange.runUntil(() -> app.messages.size() == 2);
 
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
         assertThat(app.messages).extracting(Message::possiblyStale).containsExactly(false, false);
