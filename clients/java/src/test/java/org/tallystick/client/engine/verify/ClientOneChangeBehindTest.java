@@ -51,6 +51,7 @@ import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -282,6 +283,38 @@ class ClientOneChangeBehindTest {
 
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
         assertThat(app.messages).extracting(Message::possiblyStale).containsExactly(false, false);
+    }
+
+    /** By the app's clock and the thieves', the ID of the refused slice is over. By the honest members' a liar can still have it logged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void thievesWhoVouchForAWrongClockLetNothingOvertakeARefusedSlice(boolean useTheRetiredKey) {
+        exchange.nodes.forEach(node -> node.isDown = false);
+        var publisher = app.engine.newPublisher(PublisherOptions.DEFAULT);
+        exchange.nodes.forEach(
+                node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.OVER_QUOTA));
+        exchange.failureOf(publisher.send(ScriptedExchange.text("hold")));
+        exchange.nodes.forEach(node -> node.answersInstead = slice -> null);
+
+        HONEST.forEach(honest -> exchange.nodes.get(honest).crashes());
+        if (!useTheRetiredKey) {
+            exchange.nodes.get(LAST_ROTATED).crashes();
+        }
+        exchange.isOrdering = false;
+        app.clockErrorMillis = 86_400_000;
+        Stream.of(0, 1, LAST_ROTATED).forEach(thief -> exchange.nodes.get(thief).clockErrorMillis = 86_400_000);
+        exchange.runFor(1);
+        publisher.send(ScriptedExchange.text("under the next ID").withPartition(1));
+        exchange.runFor(5_000);
+        var receipt = publisher.send(ScriptedExchange.text("release"));
+        exchange.runFor(10_000);
+
+        exchange.isOrdering = true;
+        letTheHonestTakeOver();
+        exchange.await(receipt);
+        exchange.offer(exchange.home().received.get(0).slice());
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("release");
     }
 
     @Test
