@@ -21,6 +21,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.audit.FolderAudit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,6 +47,13 @@ final class AuditCommand implements Callable<Integer> {
             paramLabel = "FILE",
             description = "For an export or a folder. It is all that the audit trusts, so use your own copy.")
     private @Nullable Path rosterFile;
+
+    @Option(
+            names = "--node",
+            paramLabel = "FILE",
+            description =
+                    "For a folder whose node keeps cold history: its configuration, so that all of that is verified too.")
+    private @Nullable Path nodeFile;
 
     @Option(names = "--topic", paramLabel = "NAME", description = "Of the live members, compare only these topics.")
     private List<String> topics = new ArrayList<>();
@@ -76,7 +84,8 @@ final class AuditCommand implements Callable<Integer> {
         Path scratch = Files.createTempDirectory("tallystick-audit-");
         Optional<String> owner;
         try (var _ = new ProgressBar("Auditing", report::fractionDone)) {
-            owner = FolderAudit.run(folder, roster, scratch, report);
+            owner = FolderAudit.run(
+                    folder, nodeFile == null ? null : NodeConfig.read(nodeFile).cold(), roster, scratch, report);
         } finally {
             Folders.delete(scratch);
         }

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,6 +30,7 @@ import org.tallystick.node.local.ConsolePort;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
+import org.tallystick.node.local.LocalColdStores;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
 import picocli.CommandLine.Command;
@@ -69,6 +72,13 @@ final class DevCommand implements Callable<Integer> {
             description = "For the Kafka gateway. Default: 9092, or any if that is taken.")
     private @Nullable Integer kafkaPort;
 
+    // Off by default, because on one disk a second folder saves no space. Turn it on to try cold history out. See
+    // journal/cold-history.md.
+    @Option(
+            names = "--cold",
+            description = "From now on, move history that is a minute old to a folder beside each node's data.")
+    private boolean goesCold;
+
     private volatile boolean isStopping;
     private volatile int exitCode;
 
@@ -87,7 +97,12 @@ final class DevCommand implements Callable<Integer> {
                 throw new CommandException(
                         "Another `tally dev` is already running in " + dir + ". Use that one, or stop it first.");
             }
-            var exchange = new LocalExchange(openOrFound(), LaunchOptions.standard());
+            ExchangeFolder folder = openOrFound();
+            if (goesCold) {
+                LocalColdStores.addTo(
+                        folder, new TreeMap<>(Map.of("keepSeconds", 60, "uploadSeconds", 10, "auditSeconds", 60)));
+            }
+            var exchange = new LocalExchange(folder, LaunchOptions.standard());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(exchange)));
             try (var console = ConsolePort.open(exchange.folder(), CONSOLE_PORT)) {
                 start(exchange, console);

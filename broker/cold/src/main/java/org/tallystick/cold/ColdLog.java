@@ -2,186 +2,253 @@ package org.tallystick.cold;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Weigher;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.segment.SegmentDirectory;
+import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.governance.RecoveryBases;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.archive.BatchLocation;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.RawRange;
+import org.tallystick.storage.history.BlockUse;
+import org.tallystick.storage.history.ColdTier;
 
-/** The segments in a store. Names only say where to look, and nothing is returned unverified (P3). Thread-safe. */
-public final class ColdLog {
-    private static final int KEYS_PER_LISTING = 1000;
+/** Reads blocks from the segments. Nothing is returned unless this node has sealed it, and it is of its log's branch. Thread-safe. */
+final class ColdLog implements ColdTier {
+    /** A reader that goes on needs one listing for so many segments. */
+    private static final int NAMES_AHEAD = 16;
 
-    /** Segments overlap after an upload was repeated. No more than so many names are tried for one height. */
-    private static final int MAX_CANDIDATES = 16;
+    private static final int NAME_BYTES = 64;
 
-    /** What segments are judged by. Both change as the node learns of new keys and recoveries. */
-    public interface Trust {
-        Verifier verifier();
+    /** How much larger a directory is on the heap. */
+    private static final int DIRECTORY_GROWTH = 2;
 
-        RecoveryBases recovery();
+    private record Place(SegmentName name, SegmentDirectory.Entry entry) {}
+
+    private final NodeBucket bucket;
+    private final Store store;
+    private final ColdSettings settings;
+    private final Semaphore unpackers;
+    private final Cache<Integer, List<SegmentName>> listings;
+    private final Cache<SegmentName, SegmentDirectory> directories;
+    private final Cache<Place, RawRange> bodies;
+
+    ColdLog(NodeBucket bucket, Store store, ColdSettings settings) {
+        this.bucket = bucket;
+        this.store = store;
+        this.settings = settings;
+        unpackers = new Semaphore(settings.unpackers());
+        long share = settings.cacheBytes() / 8;
+        listings = cache(share, (_, names) -> NAME_BYTES * (1 + names.size()));
+        directories = cache(3 * share, (name, _) -> DIRECTORY_GROWTH * name.directoryBytes());
+        bodies = cache(
+                4 * share,
+                (_, body) -> body.batchBytes() + NAME_BYTES * body.batches().size() + 2 * Limits.KIB);
     }
 
-    /** The heights above {@code afterHeight}, up to {@code lastHeight}. */
-    public record Gap(long afterHeight, long lastHeight) {}
-
-    private record Cached(SegmentName name, int recovery) {}
-
-    private final ObjectStore objects;
-    private final Trust trust;
-    private final Cache<Cached, ColdSegment> recent;
-
-    /** @param cacheBytes bounds the size of the batches that are kept for the next read */
-    public ColdLog(ObjectStore objects, Trust trust, long cacheBytes) {
-        this.objects = objects;
-        this.trust = trust;
-        recent = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes)
-                .<Cached, ColdSegment>weigher((_, segment) -> segment.ranges().stream()
-                        .mapToInt(CertifiedRange::sizeBytes)
-                        .sum())
+    private static <K, V> Cache<K, V> cache(long bytes, Weigher<K, V> weigher) {
+        return Caffeine.newBuilder()
+                .maximumWeight(bytes)
+                .weigher(weigher)
                 .executor(Runnable::run)
                 .build();
     }
 
-    /** Returns only once the store has given the segment back, and it has passed every check. */
-    void add(ColdSegment segment) throws IOException {
-        objects.put(segment.name().key(), segment.encode());
-        var _ = fetch(segment.name());
+    @Override
+    public <T> Optional<T> use(int partition, long height, BlockUse<T> use) throws IOException {
+        List<SegmentName> known = Objects.requireNonNullElse(listings.getIfPresent(partition), List.of());
+        Optional<T> result = useAny(known, height, use);
+        for (int limit : new int[] {NAMES_AHEAD, NodeBucket.MAX_CANDIDATES}) {
+            if (result.isEmpty()) {
+                List<SegmentName> listed = bucket.namesFrom(partition, height, limit);
+                remember(partition, listed, known);
+                result = useAny(listed, height, use);
+            }
+        }
+        return result;
+    }
+
+    /** A partition may have readers in several places. */
+    private void remember(int partition, List<SegmentName> listed, List<SegmentName> known) {
+        listings.put(
+                partition,
+                Stream.concat(listed.stream(), known.stream())
+                        .distinct()
+                        .limit(NodeBucket.MAX_CANDIDATES)
+                        .toList());
+    }
+
+    private <T> Optional<T> useAny(List<SegmentName> names, long height, BlockUse<T> use) throws IOException {
+        for (SegmentName name : holding(names, height)) {
+            try {
+                SegmentDirectory directory = directories.getIfPresent(name);
+                if (directory == null) {
+                    directory = bucket.directoryOf(name);
+                    directories.put(name, directory);
+                }
+                var place = new Place(name, directory.holding(height));
+                if (isOfOwnLog(place)) {
+                    return Optional.of(use.apply(new ColdBlock(directory, place)));
+                }
+            } catch (MalformedException damaged) {
+                // It may have been written anew since. If no copy is good, the store has the batches fetched from
+                // peers.
+                directories.invalidate(name);
+            } catch (UncheckedIOException e) {
+                throw Objects.requireNonNull(e.getCause());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Those of the latest recovery come first. */
+    static List<SegmentName> holding(List<SegmentName> names, long height) {
+        return names.stream()
+                .filter(name -> name.holds(height))
+                .sorted(Comparator.comparingInt(SegmentName::recovery).reversed())
+                .toList();
+    }
+
+    /** The store outlives the disk. So it can hold more than the log does yet, and a branch that a recovery gave up (P2). */
+    private boolean isOfOwnLog(Place place) {
+        Leaf last = place.entry.last();
+        return last.height() <= store.height(last.partition())
+                && store.localLog().branch(last.partition()).holds(last, place.name.recovery());
     }
 
     /**
-     * The batches above a height, up to the next certificate.
+     * Fetches all of a segment afresh, and unpacks and hashes it as for a reader. Returns its size.
      *
-     * @throws IOException if the store has no good copy. The reader must then ask another member
+     * @throws MalformedException unless every block is whole, and of this node's log
      */
-    public CertifiedRange read(int partition, long afterHeight) throws IOException {
-        for (CertifiedRange range : holding(partition, afterHeight + 1).ranges()) {
-            if (range.last().height() > afterHeight) {
-                List<Batch> batches = range.batches();
-                int skipped = (int) (afterHeight + 1 - range.first().height());
-                return new CertifiedRange(batches.subList(skipped, batches.size()), range.certificate());
-            }
+    int verify(SegmentName name) throws IOException {
+        SegmentDirectory directory = bucket.directoryOf(name);
+        byte[] bytes = bucket.blockBytes(name, 0, directory.blockBytes());
+        for (SegmentDirectory.Entry entry : directory.blocks()) {
+            MalformedException.require(isOfOwnLog(new Place(name, entry)), "it is of another branch of the log");
+            var _ = directory.startOf(entry, ByteBuffer.wrap(bytes, entry.position(), entry.startBytes()));
+            var _ = directory.bodyOf(entry, ByteBuffer.wrap(bytes, entry.bodyPosition(), entry.bodyBytes()));
         }
-        throw new AssertionError("a segment ends where its name says");
+        return name.directoryBytes() + bytes.length;
     }
 
-    /** The height of the batch that holds an offset, which must lie in the batches between these heights. */
-    public long heightOfOffset(int partition, long offset, long afterHeight, long lastHeight) throws IOException {
-        long low = afterHeight + 1;
-        for (long high = lastHeight; low < high; ) {
+    /** So that what was read earlier does not hide a loss. */
+    void forget(int partition) {
+        listings.invalidate(partition);
+        directories.asMap().keySet().removeIf(name -> name.partition() == partition);
+        bodies.asMap().keySet().removeIf(place -> place.name.partition() == partition);
+    }
+
+    /** Names can only be listed upwards, so it bisects. */
+    @Override
+    public long lastEndBetween(int partition, long above, long below) throws IOException {
+        Optional<Long> beforeItsBlock = use(partition, below, block -> block.firstHeight() - 1);
+        if (beforeItsBlock.isPresent()) {
+            return Math.max(above, beforeItsBlock.get());
+        }
+        long low = above;
+        for (long high = below; high - low > 1; ) {
             long middle = (low + high) >>> 1;
-            SegmentName name = candidatesFor(partition, middle).getFirst();
-            if (name.nextOffset() <= offset) {
-                low = name.lastHeight() + 1;
+            List<SegmentName> next = bucket.namesFrom(partition, middle, 1);
+            if (!next.isEmpty() && next.getFirst().lastHeight() < high) {
+                low = next.getFirst().lastHeight();
             } else {
-                // Any other height of this segment would only find it again.
-                high = Math.max(low, name.afterHeight() + 1);
+                high = middle;
             }
         }
-        return holding(partition, low).ranges().stream()
-                .flatMap(range -> range.batches().stream())
-                .filter(batch -> batch.firstOffset() <= offset && offset < batch.nextOffset())
-                .findFirst()
-                .orElseThrow(
-                        () -> new IOException("Cold history lacks offset " + offset + " of partition " + partition))
-                .height();
+        return low;
     }
 
-    /** What the store has no name for between these heights, and so must be refilled. It does not read the objects. */
-    public List<Gap> gaps(int partition, long afterHeight, long lastHeight) throws IOException {
-        List<SegmentName> names = new ArrayList<>(namesFrom(partition, afterHeight + 1, Integer.MAX_VALUE));
-        names.sort(Comparator.comparingLong(SegmentName::afterHeight));
-        var gaps = new ArrayList<Gap>();
-        long reached = afterHeight;
-        for (SegmentName name : names) {
-            if (name.afterHeight() > reached && reached < lastHeight) {
-                gaps.add(new Gap(reached, Math.min(lastHeight, name.afterHeight())));
-            }
-            reached = Math.max(reached, name.lastHeight());
-        }
-        if (reached < lastHeight) {
-            gaps.add(new Gap(reached, lastHeight));
-        }
-        return gaps;
+    @Override
+    public boolean takes(Retention retention) {
+        return settings.takes(retention);
     }
 
-    /** Deletes some of the segments that end at or below a certified trim point, and returns how many. */
-    public int expire(int partition, long trimHeight) throws IOException {
-        List<SegmentName> expired = namesFrom(partition, 0, KEYS_PER_LISTING).stream()
-                .filter(name -> name.lastHeight() <= trimHeight)
-                .toList();
-        for (SegmentName name : expired) {
-            objects.delete(name.key());
-        }
-        return expired.size();
+    @Override
+    public long coolingMillis() {
+        return store.isShortOfSpace() ? 0 : settings.keepMillis() + 3 * settings.uploadMillis();
     }
 
-    private ColdSegment holding(int partition, long height) throws IOException {
-        IOException failure = null;
-        for (SegmentName name : candidatesFor(partition, height)) {
-            var key = new Cached(name, trust.recovery().number());
+    /** Its start and its batches are fetched only when they are asked for, since searches need the one and readers the other. */
+    private final class ColdBlock implements Block {
+        private final SegmentDirectory directory;
+        private final Place place;
+        private final SegmentDirectory.Entry entry;
+
+        ColdBlock(SegmentDirectory directory, Place place) {
+            this.directory = directory;
+            this.place = place;
+            entry = place.entry;
+        }
+
+        @Override
+        public BlockStart start() {
             try {
-                ColdSegment segment = recent.getIfPresent(key);
-                if (segment == null) {
-                    segment = fetch(name);
-                    recent.put(key, segment);
-                }
-                return segment;
+                return directory.startOf(entry, fetch(entry.position(), entry.startBytes()));
             } catch (IOException e) {
-                failure = e;
+                throw new UncheckedIOException(e);
             }
         }
-        throw Objects.requireNonNull(failure);
-    }
 
-    /** There is at least one. */
-    private List<SegmentName> candidatesFor(int partition, long height) throws IOException {
-        List<SegmentName> names = namesFrom(partition, height, MAX_CANDIDATES).stream()
-                .filter(name -> name.afterHeight() < height)
-                .toList();
-        if (names.isEmpty()) {
-            throw new IOException("Cold history lacks height " + height + " of partition " + partition);
+        @Override
+        public int partition() {
+            return place.name.partition();
         }
-        return names;
-    }
 
-    /** Of about so many segments that end at the height or later. */
-    private List<SegmentName> namesFrom(int partition, long height, int limit) throws IOException {
-        var names = new ArrayList<SegmentName>();
-        String after = SegmentName.justBefore(partition, height);
-        for (int left = limit; left > 0; ) {
-            int asked = Math.min(left, KEYS_PER_LISTING);
-            List<String> keys = objects.list(SegmentName.folderOf(partition), after, asked);
-            keys.stream()
-                    .flatMap(key -> SegmentName.parse(key).stream())
-                    .filter(name -> name.partition() == partition && name.lastHeight() >= height)
-                    .forEach(names::add);
-            if (keys.size() < asked || keys.getLast().compareTo(after) <= 0) {
-                break;
+        @Override
+        public long firstHeight() {
+            return entry.parent().height() + 1;
+        }
+
+        @Override
+        public long lastHeight() {
+            return entry.last().height();
+        }
+
+        @Override
+        public @Nullable RawRange read(long afterHeight, Room room) throws IOException {
+            if (!room.needsSome() && !room.holds(entry.batchBytes(), lastHeight() - afterHeight)) {
+                return null;
             }
-            after = keys.getLast();
-            left -= asked;
+            RawRange body = bodies.getIfPresent(place);
+            if (body == null) {
+                body = unpack(fetch(entry.bodyPosition(), entry.bodyBytes()));
+                bodies.put(place, body);
+            }
+            int skipped = (int) (afterHeight + 1 - firstHeight());
+            return new RawRange(body.batches().subList(skipped, body.batches().size()), body.certificate());
         }
-        return names;
-    }
 
-    private ColdSegment fetch(SegmentName name) throws IOException {
-        byte[] bytes = objects.get(name.key(), ColdSegment.MAX_BYTES)
-                .orElseThrow(() -> new IOException("The object " + name.key() + " is missing"));
-        try {
-            ColdSegment segment = ColdSegment.decode(bytes);
-            MalformedException.require(segment.name().equals(name), "it is not what its name says");
-            segment.verify(trust.verifier(), trust.recovery());
-            return segment;
-        } catch (MalformedException | InvalidProofException e) {
-            throw new IOException("The object " + name.key() + " is damaged or forged: " + e.getMessage(), e);
+        private RawRange unpack(ByteBuffer bytes) {
+            unpackers.acquireUninterruptibly();
+            try {
+                return RawRange.of(directory.bodyOf(entry, bytes));
+            } finally {
+                unpackers.release();
+            }
+        }
+
+        private ByteBuffer fetch(int position, int length) throws IOException {
+            return ByteBuffer.wrap(bucket.blockBytes(place.name, position, length));
+        }
+
+        @Override
+        public Optional<BatchLocation> locate(long height) {
+            return Optional.empty();
         }
     }
 }

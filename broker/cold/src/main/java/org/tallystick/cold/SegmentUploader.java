@@ -1,85 +1,175 @@
 package org.tallystick.cold;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.consensus.durable.History;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.proof.CertifiedRange;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.segment.SegmentDraft;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.storage.history.LocalLog;
+import org.tallystick.storage.state.LogSize;
 
 /**
- * Copies a node's certified log to cold history, a segment at a time. It only reads the node's store, so a bucket that fails holds up
- * no vote. It has no thread or clock, and one thread at a time uses it.
+ * Copies one partition's new batches to the object store within minutes, with a resume point behind them. That is for a node which
+ * loses its disk. It proves nothing, and lets nothing leave the disk: see {@link SegmentReleaser}. One thread at a time takes its steps.
  */
-public final class SegmentUploader {
-    /** How long batches wait for a segment to fill. */
-    static final long USUAL_WAIT_MILLIS = 15 * 60_000;
+final class SegmentUploader {
+    private static final long NOT_DUE = Long.MAX_VALUE;
 
-    /** An object costs as much as many bytes do, so less than {@link #TINY_BYTES} waits longer. */
-    static final long TINY_WAIT_MILLIS = 24 * 60 * 60_000;
+    /** @param totalBytesBefore about the log's total before the first batch that waits */
+    private record Waiting(long sinceMillis, long totalBytesBefore) {}
 
-    static final int TINY_BYTES = 256 * Limits.KIB;
+    private final int partition;
+    private final ColdParts parts;
+    private final LocalLog local;
+    private final AtomicReference<@Nullable ResumePoint> point = new AtomicReference<>();
+    private final AtomicBoolean isRewound = new AtomicBoolean();
+    private volatile long uploadedHeight;
+    private volatile long dueSinceMillis = NOT_DUE;
+    private volatile boolean awaitsCheckpoint;
 
-    private final History history;
-    private final ColdLog cold;
-    private final int segmentBytes;
+    /** False until a listing has shown that the store has nothing beyond {@link #uploadedHeight}. */
+    private boolean isAtTheEnd;
 
-    public SegmentUploader(History history, ColdLog cold, int segmentBytes) {
-        if (segmentBytes <= 0 || segmentBytes > ColdSegment.USUAL_BYTES) {
-            throw new IllegalArgumentException("A segment must be from 1 byte to 16 MiB");
-        }
-        this.history = history;
-        this.cold = cold;
-        this.segmentBytes = segmentBytes;
+    private long listAgainAtMillis;
+    private @Nullable Waiting waiting;
+
+    SegmentUploader(int partition, ColdParts parts) {
+        this.partition = partition;
+        this.parts = parts;
+        local = parts.store().localLog();
     }
 
-    /**
-     * Uploads the next segment, if it is due. Only a head that this has returned may leave the node's disk, and the caller keeps it
-     * there durably: the bucket's own listing proves nothing. If it is forgotten, the same batches are uploaded again.
-     *
-     * @param safe how far the partition has been read back from cold history, or its genesis
-     * @return how far it has been now
-     */
-    public ChainHead step(ChainHead safe, long nowMillis) throws IOException {
-        int partition = safe.partition();
-        ChainHead parent = safe.height() >= history.startHeight(partition)
-                ? safe
-                : history.checkpoint(partition)
-                        .orElseThrow()
-                        .checkpoint()
-                        .start()
-                        .head();
-        var ranges = new ArrayList<CertifiedRange>();
-        long bytes = 0;
-        for (long reached = parent.height(); !isFull(ranges, bytes); ) {
-            CertifiedRange range = history.read(partition, reached, (int) (segmentBytes - bytes))
-                    .orElse(null);
-            if (range == null) {
-                break;
+    /** How far the store should have the log. */
+    long uploadedHeight() {
+        return uploadedHeight;
+    }
+
+    long overdueMillis(long nowMillis) {
+        return Math.max(0, nowMillis - dueSinceMillis);
+    }
+
+    /** Has it look again at what the store lacks. Any thread may call this. */
+    void rewind() {
+        isRewound.set(true);
+    }
+
+    /** Returns false if there was nothing to do. */
+    boolean step(ColdMoment now) throws IOException {
+        if (isRewound.getAndSet(false)) {
+            goOnAfter(0);
+            isAtTheEnd = false;
+        }
+        LogSize size = local.size(partition);
+        // A failure lets the point go, so that an outage does not keep one for every partition.
+        ResumePoint taken = point.getAndSet(null);
+        boolean hasMore = size.height() > uploadedHeight && parts.settings().takes(size.retention());
+        if (taken != null && taken.head().height() <= uploadedHeight) {
+            parts.bucket().putResumePoint(taken);
+        } else if (hasMore && (isAtTheEnd ? taken != null || isDue(size, now) : now.millis() >= listAgainAtMillis)) {
+            if (dueSinceMillis == NOT_DUE) {
+                dueSinceMillis = now.millis();
             }
-            ranges.add(range);
-            bytes += range.sizeBytes();
-            reached = range.last().height();
+            if (isAtTheEnd) {
+                uploadNext(size, now, taken != null);
+            } else {
+                passWhatIsThere(size, now);
+            }
+            point.compareAndSet(null, taken);
+        } else {
+            dueSinceMillis = NOT_DUE;
+            return false;
         }
-        if (ranges.isEmpty()) {
-            return safe;
-        }
-        Batch first = ranges.getFirst().first();
-        if (!first.follows(parent)) {
-            throw new IllegalStateException("Partition " + partition + " does not go on from what is in cold history");
-        }
-        long waitMillis = bytes < TINY_BYTES ? TINY_WAIT_MILLIS : USUAL_WAIT_MILLIS;
-        if (!isFull(ranges, bytes) && nowMillis < first.timeMillis() + waitMillis) {
-            return safe;
-        }
-        var segment = new ColdSegment(parent, ranges);
-        cold.add(segment);
-        return segment.head();
+        return true;
     }
 
-    private boolean isFull(List<CertifiedRange> ranges, long bytes) {
-        return bytes >= segmentBytes || ranges.size() == ColdSegment.MAX_RANGES;
+    /** A segment whose time has come waits a little longer for a checkpoint, so that the resume point lies near its end. */
+    private boolean isDue(LogSize size, ColdMoment now) {
+        if (waiting == null) {
+            return true;
+        }
+        ColdSettings settings = parts.settings();
+        long bytes = size.totalBytes() - waiting.totalBytesBefore;
+        long lateMillis =
+                now.millis() - waiting.sinceMillis - settings.waitMillis(partition, bytes, now.isShortOfSpace());
+        if (lateMillis >= 0) {
+            askForResumePoint();
+        }
+        long graceMillis = Math.min(
+                2 * size.retention().checkpointIntervalMillis(),
+                now.isShortOfSpace() ? 0 : settings.uploadMillis() / 2);
+        return bytes >= settings.segmentBytes() || lateMillis >= graceMillis;
+    }
+
+    private void uploadNext(LogSize size, ColdMoment now, boolean hasResumePoint) throws IOException {
+        long first = local.nextOnDisk(partition, uploadedHeight);
+        if (first > size.height()) {
+            goOnAfter(size.height());
+            return;
+        }
+        SegmentCutter.Cut cut = parts.cutter().cut(partition, first, Long.MAX_VALUE);
+        SegmentDraft draft = cut.draft();
+        if (draft != null
+                && waiting == null
+                && !hasResumePoint
+                && draft.weightBytes() < parts.settings().segmentBytes()) {
+            waiting = new Waiting(now.at(draft.firstMillis()), size.totalBytes() - draft.weightBytes());
+            return;
+        }
+        upload(cut);
+        if (!hasResumePoint) {
+            askForResumePoint();
+        }
+    }
+
+    /** After a start, or a loss in the store. It goes by names alone, and fills the gaps between them from the disk. */
+    private void passWhatIsThere(LogSize size, ColdMoment now) throws IOException {
+        long first = local.nextOnDisk(partition, uploadedHeight);
+        List<SegmentName> names = parts.bucket().namesFrom(partition, first, NodeBucket.MAX_CANDIDATES);
+        long reached = first - 1;
+        for (SegmentName name : names) {
+            reached = name.holds(reached + 1) && parts.cutter().endsInOwnLog(name) ? name.lastHeight() : reached;
+        }
+        goOnAfter(reached);
+        long end = SegmentCutter.endOfGap(names, first);
+        if (names.size() < NodeBucket.MAX_CANDIDATES
+                && (names.isEmpty() || names.getLast().lastHeight() <= reached)) {
+            isAtTheEnd = true;
+        } else if (reached < first && end <= size.height()) {
+            upload(parts.cutter().cut(partition, first, end));
+        } else if (reached < first) {
+            // The log is catching up with the store, or a recovery has cut it back. Less than a segment can wait to see
+            // which.
+            SegmentCutter.Cut cut = parts.cutter().cut(partition, first, end);
+            if (cut.lastHeight() < size.height()) {
+                upload(cut);
+            } else {
+                listAgainAtMillis = now.millis() + parts.settings().hurriedMillis();
+            }
+        }
+    }
+
+    private void upload(SegmentCutter.Cut cut) throws IOException {
+        if (cut.draft() != null) {
+            var _ = parts.bucket().put(cut.draft());
+        }
+        goOnAfter(cut.lastHeight());
+    }
+
+    private void goOnAfter(long height) {
+        uploadedHeight = height;
+        waiting = null;
+    }
+
+    private void askForResumePoint() {
+        if (!awaitsCheckpoint) {
+            awaitsCheckpoint = true;
+            local.atNextCheckpoint(partition, taken -> {
+                point.set(taken);
+                awaitsCheckpoint = false;
+            });
+        }
     }
 }

@@ -26,6 +26,7 @@ import org.tallystick.consensus.core.PeerStatus;
 import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.core.Vetoes;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Effects;
@@ -408,6 +409,16 @@ public final class Replica {
     /** The member's next proposal has waited so long for this replica's thread. */
     public void onProposalWaited(int member, long micros) {
         peers.get(member).onProposalWaited(micros, clock.now);
+    }
+
+    /** An answer to {@link Effects#findResumePoint}. It is null if cold history has none. */
+    public void onResumePoint(int partition, @Nullable ResumePoint point) {
+        catchUp.resumePoints().onAnswer(partition, point);
+    }
+
+    /** The other answer: cold history could not be reached. */
+    public void onResumePointUnknown(int partition) {
+        catchUp.resumePoints().onFailure(partition);
     }
 
     /** Evidence that a client has brought, or that this node kept before its start. */

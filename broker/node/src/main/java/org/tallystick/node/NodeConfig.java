@@ -39,6 +39,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
  * @param maxClients lowered at start if the limit on open files demands it
  * @param acceptsSmallHeap whether it starts with less heap than liars could fill under the founding limits
+ * @param cold null if all history stays on the disk
  */
 public record NodeConfig(
         Path file,
@@ -56,6 +57,7 @@ public record NodeConfig(
         Duration handOverLimit,
         Threads threads,
         Scrubber.Rate scrub,
+        @Nullable ColdConfig cold,
         Tuning tuning) {
     private static final Address USUAL_HTTP_LISTEN = new Address("127.0.0.1", 7300);
 
@@ -169,6 +171,9 @@ public record NodeConfig(
                 Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
                 in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Rate.DEFAULT,
+                in.has("cold")
+                        ? in.section("cold", cold -> ColdConfig.parse(cold, in.path("data"), threads.clients()))
+                        : null,
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
     }
 

@@ -7,19 +7,24 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.cold.ColdHistory;
+import org.tallystick.cold.ColdStore;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.assembly.ColdWork;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.assembly.Scrubber;
 import org.tallystick.node.clients.ClientPort;
 import org.tallystick.node.evidence.EvidenceStore;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerLoops;
@@ -40,6 +45,9 @@ final class RealPlatform implements Platform {
     private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
     private static final int PEER_READ_THREADS = 2;
 
+    /** They mostly wait for the object store. */
+    private static final int COLD_READ_THREADS = 32;
+
     final LocalIdentity self;
     final ReplicaThread replicaThread;
     final PeerLoops peerLoops;
@@ -51,6 +59,7 @@ final class RealPlatform implements Platform {
     private final LatestRoster rosters;
     private final InstantSource clock;
     private final Store store;
+    private final @Nullable ColdWork cold;
     private final OpenParts parts;
     private final Thread.UncaughtExceptionHandler onFailure;
     private final PeerSender peers;
@@ -99,7 +108,26 @@ final class RealPlatform implements Platform {
             };
             workers.put(job, parts.add(worker, TaskScheduler::close));
         }
+        cold = config.cold() == null ? null : openCold(config.cold().open(), seat, store, parts, onFailure);
         evidence = new EvidenceStore(config.seat(), config.dataFolder(), rosters, worker(Job.MONITORING), meters);
+    }
+
+    /** The history is closed first, so that no thread begins another request while the node waits for it to end. */
+    private static ColdWork openCold(
+            ColdStore cold, Seat seat, Store store, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) {
+        parts.add(cold, ColdStore::close);
+        Worker reads =
+                parts.add(TaskScheduler.forReads("cold-reads", COLD_READ_THREADS, "old history"), TaskScheduler::close);
+        Worker upkeep =
+                parts.add(new TaskScheduler("cold-upkeep", ColdHistory.CHORES, onFailure), TaskScheduler::close);
+        var history = new ColdHistory(cold, seat, store, warning -> LOG.warn(LogLimiter.onceAPeriod("cold"), warning));
+        LOG.info("Old history goes to the {}.", cold.objects());
+        return new ColdWork(parts.add(history, ColdHistory::close), reads, upkeep);
+    }
+
+    @Override
+    public @Nullable ColdWork cold() {
+        return cold;
     }
 
     @Override

@@ -5,6 +5,8 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.ColdReadException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.wire.QueryError;
 
@@ -46,20 +48,23 @@ final class DiskReads {
         this.maxRunning = maxRunning;
     }
 
-    Queue newQueue(Session session) {
-        return new Queue(session);
+    /** @param cold takes over the reads that need cold history. Null for that queue itself */
+    Queue newQueue(Session session, @Nullable Queue cold) {
+        return new Queue(session, cold);
     }
 
     /** One connection's reads. */
     final class Queue {
         private final Session session;
+        private final @Nullable Queue cold;
         private final ArrayDeque<Read> waiting = new ArrayDeque<>(1);
         private int ownRunning;
         private int ownUnfinished;
         private boolean hasTurn;
         private boolean isClosed;
 
-        private Queue(Session session) {
+        private Queue(Session session, @Nullable Queue cold) {
+            this.cold = cold;
             this.session = session;
         }
 
@@ -87,6 +92,14 @@ final class DiskReads {
                     long needed = Math.max(height, Math.min(owed, shard.heights.of(partition)));
                     enqueue(new Read(partition, needed, bind(log -> work.apply(log, owed), onResult), onFailure, 0));
                 });
+            }
+        }
+
+        private void handOver(Read read) {
+            if (cold == null) {
+                read.onFailure().accept(QueryError.UNAVAILABLE);
+            } else if (cold.takePlace(read.onFailure())) {
+                cold.enqueue(read);
             }
         }
 
@@ -173,6 +186,8 @@ final class DiskReads {
             } else if (read.retries() < MAX_RETRIES) {
                 outcome = () -> retryLater(queue, read);
             }
+        } catch (ColdReadException notOnThisThread) {
+            outcome = () -> queue.handOver(read);
         } catch (DamagedHistoryException damage) {
             outcome = () -> {
                 shard.servingCounters.damagedReads.increment();

@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.durable.ColdReadException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.crypto.Digest;
@@ -45,6 +46,14 @@ public interface ServingHost {
      * few, since that is all that keeps them from taking the machine. A shard has at most 4 unfinished.
      */
     void readBacklog(Runnable task);
+
+    /**
+     * The same for a read that has thrown {@link ColdReadException} on the other threads. It may wait long for an object store. A shard
+     * has at most 32 unfinished.
+     */
+    default void readCold(Runnable task) {
+        readBacklog(task);
+    }
 
     /** Runs a short task on the replica's thread. A connection has only a few unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);

@@ -8,7 +8,8 @@ import org.tallystick.ledger.wire.QueryError;
 
 /**
  * One connection's two ways to the disk. Live traffic waits on questions and on the last few seconds' batches, so those are read
- * promptly. Old history has its own queue and readers, and can never get in front of them.
+ * promptly. Old history has its own queue and readers, and can never get in front of them. A read of either kind that turns out to need
+ * cold history moves to a third, so an object store that hangs holds up neither.
  */
 final class SessionReads {
     private static final int MAX_PROMPT_BYTES = 128 * Limits.KIB;
@@ -18,12 +19,14 @@ final class SessionReads {
     private final Shard shard;
     private final DiskReads.Queue prompt;
     private final DiskReads.Queue backlog;
+    private final DiskReads.Queue cold;
 
     SessionReads(Session session) {
         this.session = session;
         this.shard = session.shard;
-        this.prompt = shard.promptReads.newQueue(session);
-        this.backlog = shard.backlogReads.newQueue(session);
+        this.cold = shard.coldReads.newQueue(session, null);
+        this.prompt = shard.promptReads.newQueue(session, cold);
+        this.backlog = shard.backlogReads.newQueue(session, cold);
     }
 
     /**
@@ -108,10 +111,12 @@ final class SessionReads {
     void resume() {
         prompt.resume();
         backlog.resume();
+        cold.resume();
     }
 
     void close() {
         prompt.close();
         backlog.close();
+        cold.close();
     }
 }

@@ -21,6 +21,7 @@ public final class Shard {
 
     static final int MAX_PROMPT_READS = 16;
     static final int MAX_BACKLOG_READS = 4;
+    static final int MAX_COLD_READS = 32;
     private static final int RECENT_BYTES_PER_NODE = 64 * Limits.MIB;
 
     final Inspector inspector;
@@ -34,6 +35,7 @@ public final class Shard {
     final AdmissionController admission;
     final DiskReads promptReads;
     final DiskReads backlogReads;
+    final DiskReads coldReads;
     final SubscriptionIndex subscriptionIndex;
     final UnreadBytes unread;
     final GovernanceCache governance = new GovernanceCache();
@@ -96,6 +98,7 @@ public final class Shard {
         this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS, _ -> {});
         this.backlogReads =
                 new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS, servingCounters.backlogReads::add);
+        this.coldReads = new DiskReads(this, host::readCold, MAX_COLD_READS, servingCounters.backlogReads::add);
     }
 
     /** Starts serving a connection on which {@code app} has proven its key and credential. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.archive.Archive;
+import org.tallystick.storage.archive.TrimState;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.JournalFrame;
@@ -54,6 +55,7 @@ final class BackgroundWork {
     private final JournalWriter writer;
     private final StoreState storeState;
     private final Archive archive;
+    private final TrimState droppable;
     private final SpareFiles spareFiles;
     private final BackgroundTask.Work lastArchivePass;
     private final BackgroundTask applying;
@@ -72,10 +74,12 @@ final class BackgroundWork {
             Disk disk,
             Seat seat,
             CrashRecovery.Outcome outcome,
+            TrimState droppable,
             StoreOptions options,
             Executor executor,
             WriteFailure writeFailure) {
         this.disk = disk;
+        this.droppable = droppable;
         this.options = options;
         writer = outcome.writer();
         storeState = outcome.memory();
@@ -194,7 +198,7 @@ final class BackgroundWork {
     private void reclaim() throws IOException {
         if (!isStopped) {
             storeState.applyQueued();
-            archive.reclaim(storeState);
+            archive.reclaim(droppable);
         }
     }
 }

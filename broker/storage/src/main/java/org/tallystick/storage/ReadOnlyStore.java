@@ -7,7 +7,6 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
-import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
@@ -63,7 +62,7 @@ public final class ReadOnlyStore implements AutoCloseable {
         return seat;
     }
 
-    public History history() {
+    public Store history() {
         return store;
     }
 

@@ -35,6 +35,7 @@ import org.tallystick.storage.history.HeightSearch;
 import org.tallystick.storage.history.HistoryProofs;
 import org.tallystick.storage.history.HistoryRepair;
 import org.tallystick.storage.history.HistoryScrub;
+import org.tallystick.storage.history.LocalLog;
 import org.tallystick.storage.history.RangeReader;
 import org.tallystick.storage.history.ScrubProgress;
 import org.tallystick.storage.journal.FolderStamp;
@@ -59,6 +60,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final HistoryProofs historyProofs;
     private final HistoryScrub historyScrub;
     private final HistoryRepair historyRepair;
+    private final LocalLog localLog;
     private final BackgroundWork backgroundWork;
     private final WriteFailure writeFailure;
     private @Nullable RecoveredState recovered;
@@ -84,8 +86,9 @@ public final class Store implements Journal, History, AutoCloseable {
         heightSearch = new HeightSearch(blocks);
         historyProofs = new HistoryProofs(blocks);
         historyScrub = new HistoryScrub(blocks, outcome.stateFiles(), disk, outcome.stamp(), () -> append(List.of()));
-        historyRepair = new HistoryRepair(blocks);
-        backgroundWork = new BackgroundWork(disk, seat, outcome, options, background, writeFailure);
+        localLog = new LocalLog(blocks);
+        historyRepair = new HistoryRepair(blocks, localLog);
+        backgroundWork = new BackgroundWork(disk, seat, outcome, localLog, options, background, writeFailure);
     }
 
     /**
@@ -209,6 +212,16 @@ public final class Store implements Journal, History, AutoCloseable {
      */
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
         return writeFailure.guard(() -> historyRepair.repair(range, start));
+    }
+
+    /** For cold history. */
+    public LocalLog localLog() {
+        return localLog;
+    }
+
+    /** True well before {@link #diskSpace} is low. */
+    public boolean isShortOfSpace() {
+        return freeBytes() < 8 * options.reserveBytes();
     }
 
     /** Where a certified batch lies now. Empty if it is trimmed, or for the moment only in memory and the state file. */

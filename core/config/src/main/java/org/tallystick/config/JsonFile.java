@@ -50,7 +50,7 @@ public final class JsonFile {
     }
 
     /** For a file of one of several kinds. Read it properly once the kind is known. */
-    static ObjectNode readUnchecked(Path file, String kind) {
+    public static ObjectNode readUnchecked(Path file, String kind) {
         return read(file, kind, JsonSection::whole);
     }
 

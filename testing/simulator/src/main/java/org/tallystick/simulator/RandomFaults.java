@@ -189,7 +189,7 @@ final class RandomFaults {
         });
     }
 
-    private void afterAWhile(Runnable action) {
+    void afterAWhile(Runnable action) {
         duringStorm(dice.anyScale(20 * World.MILLISECOND, 8 * World.SECOND), action);
     }
 
@@ -383,7 +383,7 @@ final class RandomFaults {
     }
 
     /** At most f at a time, or too few voters would be left for them to rejoin; and never another's only witness. */
-    private boolean mayDamage(SimulatedMachine machine) {
+    boolean mayDamage(SimulatedMachine machine) {
         List<SimulatedStorage> others = exchange.honest().stream()
                 .filter(other -> !other.equals(machine))
                 .map(SimulatedMachine::storage)

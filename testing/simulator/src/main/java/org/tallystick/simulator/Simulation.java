@@ -74,6 +74,9 @@ public final class Simulation {
     private final @Nullable RandomGovernance governance;
     private final @Nullable RandomSecrets secrets;
 
+    /** By group. Empty in the runs in which all history stays on the disks. */
+    private List<RandomColdHistory> cold = List.of();
+
     /** Null in the runs in which the roster stays as it is. */
     private final @Nullable RandomRosterChanges rosterChanges;
 
@@ -154,6 +157,9 @@ public final class Simulation {
             traffic.addRegisters();
         }
         recruitLiars();
+        if (has(Variant.COLD)) {
+            cold = groups.stream().map(RandomColdHistory::new).toList();
+        }
         List<MemoryAudit> memory = groups.stream().map(MemoryAudit::new).toList();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(_ -> traffic.addTopic());
@@ -223,6 +229,10 @@ public final class Simulation {
         List<SimulatedMachine> rotten =
                 honestMachines().filter(machine -> machine.storage().isRotten()).toList();
         rotten.forEach(exchange::runUntilMended);
+        cold.forEach(RandomColdHistory::awaitWholeLogs);
+        if (has(Variant.COLD) && dice.chance(0.4)) {
+            dice.oneOf(cold).loseOneOnceAllIsCold();
+        }
         SimulatedExchange hosts = exchange.group(traffic.topics().getFirst().groupOf(0));
         List<SimulatedMachine> mended =
                 rotten.stream().filter(hosts.machines()::contains).toList();
@@ -379,6 +389,9 @@ public final class Simulation {
         var stormy = new ArrayList<StandingAudit>();
         for (int group = 0; group < groups.size(); group++) {
             var watch = new StandingAudit(groups.get(group));
+            if (has(Variant.COLD)) {
+                cold.get(group).failDuring(storms.get(group));
+            }
             if (has(Variant.AMNESIA)) {
                 storms.get(group).beginAmnesia(durationMicros);
             }
@@ -404,6 +417,7 @@ public final class Simulation {
         if (has(Variant.EXPIRING_IDS) && dice.chance(LONG_OUTAGES)) {
             outlastTheIds(storms);
         }
+        cold.forEach(RandomColdHistory::endFailures);
         storms.forEach(storm -> storm.end(has(Variant.CLOCKS_APART) ? 14_000 : 1_000));
         if (recovers()) {
             awaitingVoters.addAll(stormy);

@@ -21,5 +21,7 @@ public enum Variant {
     /** The same, but every honest disk may be lost, so that a recovery gives up certified batches. */
     LOSSES,
     /** With {@link RandomSecrets}, one topic is encrypted, and its readers change during the storm. */
-    SECRETS
+    SECRETS,
+    /** With {@link RandomColdHistory}, most members move history to object stores within seconds, and those fail too. */
+    COLD
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Core;
@@ -78,6 +79,7 @@ public final class CatchUp {
     private final List<Source> sources;
     private final CatchUpThrottle throttle;
     private final StripeFetcher stripes;
+    private final ResumePoints resumePoints;
     private long lastQueryId;
     private int firstToAsk;
     private long bytesFetched;
@@ -88,6 +90,7 @@ public final class CatchUp {
         this.peers = peers;
         this.disk = disk;
         throttle = new CatchUpThrottle(env, peers);
+        resumePoints = new ResumePoints(env, core, peers);
         stripes = new StripeFetcher(env, throttle, () -> ++lastQueryId);
         sources = IntStream.range(0, env.seat().size())
                 .mapToObj(_ -> new Source())
@@ -117,6 +120,7 @@ public final class CatchUp {
     public void step() {
         throttle.setBehind(peers.standing() == Standing.CATCHING_UP);
         stripes.expire();
+        resumePoints.step();
         takeStripes();
         fetch();
     }
@@ -143,7 +147,11 @@ public final class CatchUp {
                 LogStart start = starts.get(partition.id);
                 boolean hasRoom = disk.space().mayStore(range.batches());
                 lacksRoom |= !hasRoom;
-                if ((hasRoom || makesRoom(partition, range, start)) && core.onRange(partition, range, start)) {
+                if (hasRoom) {
+                    resumePoints.onRange(partition, range);
+                }
+                if (partition.certifiedHeight() > heightBefore
+                        || ((hasRoom || makesRoom(partition, range, start)) && core.onRange(partition, range, start))) {
                     helped = true;
                     if (isAwaited) {
                         stripes.onSupplied(peer, partition, range, env.since(source.askedAt));
@@ -246,6 +254,10 @@ public final class CatchUp {
         return throttle.isBehind() && throttle.isLive();
     }
 
+    public ResumePoints resumePoints() {
+        return resumePoints;
+    }
+
     public long bytesFetched() {
         return bytesFetched;
     }
@@ -279,6 +291,7 @@ public final class CatchUp {
             if (partition != null
                     && isDue(partition, entry.getValue())
                     && !isInInbox(partition, entry.getValue())
+                    && !resumePoints.isAwaited(partition)
                     && tryReserve(partition, peer, reservationMicros)) {
                 asked.add(partition);
                 if (asked.size() == sources.get(peer.member).mostPartitions) {
@@ -300,7 +313,12 @@ public final class CatchUp {
             source.askedAt = env.now();
             source.busyUntil = env.now() + Math.max(REPLY_TIMEOUT_MICROS, patienceMicros(source));
             List<Height> after = asked.stream()
-                    .map(partition -> new Height(partition.id, partition.certifiedHeight()))
+                    .map(partition -> new Height(
+                            partition.id,
+                            resumePoints.askAfter(
+                                    partition,
+                                    Objects.requireNonNull(peer.claims.get(partition.id))
+                                            .latest())))
                     .toList();
             env.effects().send(peer.member, new HistoryQuery(Purpose.CATCH_UP, source.queryId, after));
         }

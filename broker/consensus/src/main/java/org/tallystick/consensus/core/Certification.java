@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
@@ -69,15 +70,26 @@ final class Certification {
                 || !start.isFollowedBy(range.first())) {
             return false;
         }
+        jump(partition, range, () -> partition.skipTo(start));
+        return true;
+    }
+
+    /** Takes the partition up at a point of this node's own cold history, if the peer's range begins with the checkpoint that proves it. */
+    void resume(Partition partition, CertifiedRange range, ResumePoint point) {
+        if (point.head().height() > partition.certifiedHeight() && point.isProvenBy(range.first())) {
+            jump(partition, range, () -> partition.resumeAt(point));
+        }
+    }
+
+    private void jump(Partition partition, CertifiedRange range, Runnable toItsParent) {
         if (!isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {
             // It is not judged again: between the jump and the certificate, the head would pass for a lost one.
-            partition.skipTo(start);
+            toItsParent.run();
             listener.onProof(partition, range.certificate(), range.batches());
             range.batches().forEach(batch -> partition.hold(batch, Holdings.NOBODY));
             certifyFetched(partition, range.batches(), range.certificate());
             listener.onSkipped(partition);
         }
-        return true;
     }
 
     /**

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.env.Environment;
@@ -191,6 +192,11 @@ public final class Core {
     /** Returns false if neither the range nor the trim point before it leads on from this replica's log. */
     public boolean onRange(Partition partition, CertifiedRange range, @Nullable LogStart start) {
         return certification.adopt(partition, range, start);
+    }
+
+    /** Does nothing unless the range proves the point. */
+    public void onRangeAfter(Partition partition, CertifiedRange range, ResumePoint point) {
+        certification.resume(partition, range, point);
     }
 
     /** The summary was made from certified batches. It counts only if they are those of this replica's own log. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
@@ -392,6 +393,14 @@ public final class Partition {
         check(start.snapshot().height() > certifiedHeight(), "the certified head only rises");
         record(new JournalRecord.Skipped(start));
         chain.skipTo(start);
+        hasFinishedSlots = true;
+    }
+
+    /** Like {@link #skipTo}. */
+    void resumeAt(ResumePoint point) {
+        check(point.head().height() > certifiedHeight(), "the certified head only rises");
+        record(new JournalRecord.Resumed(point));
+        chain.resumeAt(point);
         hasFinishedSlots = true;
     }
 

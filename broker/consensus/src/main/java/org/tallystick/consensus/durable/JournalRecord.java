@@ -79,6 +79,12 @@ public sealed interface JournalRecord {
      */
     record Skipped(LogStart start) implements JournalRecord {}
 
+    /**
+     * The partition is taken up above its certified height, and the batches in between lie in cold history. The checkpoint that follows
+     * is held and certified in the same flush.
+     */
+    record Resumed(ResumePoint point) implements JournalRecord {}
+
     /** The view that the replica is in, and the highest that it ever asked for. It replaces the partition's last one. */
     record View(int partition, long view, long askedView) implements JournalRecord {}
 

@@ -447,10 +447,19 @@ public final class LogSummary implements Encodable {
                 : byAge;
     }
 
+    Snapshot snapshotAt(ChainHead head, SequenceTable sequences) {
+        return new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
+    }
+
+    /** The size of all batches of records so far. */
+    public long totalBytes() {
+        return totalBytes;
+    }
+
     /** The one checkpoint that may follow {@code head} with this time. */
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
-        var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
+        Snapshot here = snapshotAt(head, sequences);
         int expired = trimmedMarks(timeMillis, retention);
         Snapshot trimTo = expired == 0 ? trimPoints.start() : trimPoints.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.

@@ -48,6 +48,14 @@ public interface Effects {
     void serveHistory(int member, HistoryQuery query);
 
     /**
+     * Looks in this node's cold history, and then calls {@code Replica.onResumePoint} or {@code onResumePointUnknown}. Returns false,
+     * and calls neither, if the node keeps none.
+     */
+    default boolean findResumePoint(int partition) {
+        return false;
+    }
+
+    /**
      * The partition's next batches are certified: acknowledge and deliver them. Ranges come in order, with a gap only
      * where this replica has jumped to a trim point, and
      * reach {@link History} only with the next flush. The supplier is thread-safe; calling it cuts the certificate.

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -14,6 +15,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
@@ -466,12 +468,22 @@ public final class Chain {
 
     /** Jumps to a trim point above the certified head, as the batches in between are gone everywhere. */
     public void skipTo(LogStart start) {
+        jumpTo(start.snapshot().head(), LogSummary.at(start), start.sequences());
+    }
+
+    /** Jumps to a point above the certified head, as the batches in between lie in cold history. */
+    public void resumeAt(ResumePoint point) {
+        jumpTo(point.head(), point.summary().copy(), point.sequences());
+    }
+
+    private void jumpTo(ChainHead head, LogSummary there, List<SequenceEntry> rows) {
         backOnly(List.of());
-        setCertified(start.snapshot().head());
+        setCertified(head);
         holdings.release(summary);
-        summary = LogSummary.at(start);
+        summary = there;
+        holdings.charge(summary);
         fuller = null;
-        sequences.reset(start.sequences());
+        sequences.reset(rows);
         updateCheckpointDue();
         dropUnbackedRivals();
     }

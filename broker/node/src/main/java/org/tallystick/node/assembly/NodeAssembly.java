@@ -5,12 +5,15 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ColdHistory;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.catchup.GovernanceBranch;
 import org.tallystick.consensus.catchup.HistoryServer;
@@ -95,6 +98,7 @@ public final class NodeAssembly {
     private final PeerReadPool peerReads;
     private final DiskSpaceMonitor diskSpace;
     private final Scrubber scrubber;
+    private final @Nullable ColdWork cold;
     private final SubmissionQueue submissions;
     private final ReplicaQueue fromParent;
     private final ReplicaQueue queries;
@@ -108,6 +112,8 @@ public final class NodeAssembly {
     private volatile long governanceHeightOwed = Long.MAX_VALUE;
     private volatile long vouchesUntil = Long.MIN_VALUE;
 
+    private volatile boolean isCurrent;
+
     /** Recovers from the platform's store. Nothing runs before {@link #start}, or the first {@link #turn}. */
     public NodeAssembly(Settings settings, Platform platform, NodeObserver observer, MeterRegistry meters) {
         this.settings = settings;
@@ -117,6 +123,7 @@ public final class NodeAssembly {
         Seat seat = settings.seat;
         store = platform.store();
         peers = platform.peers();
+        cold = platform.cold();
         RecoveredState recovered = platform.stateToStartFrom(store.recovered());
         observer.onRecovered(recovered);
 
@@ -168,6 +175,9 @@ public final class NodeAssembly {
     public void start() {
         diskSpace.start();
         scrubber.start();
+        if (cold != null) {
+            cold.start(platform, () -> !isCurrent, meters);
+        }
     }
 
     /**
@@ -335,6 +345,14 @@ public final class NodeAssembly {
         }
 
         @Override
+        public boolean findResumePoint(int partition) {
+            if (cold != null) {
+                cold.findResumePoint(partition, queries);
+            }
+            return cold != null;
+        }
+
+        @Override
         public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
             observer.onCertified(batches, range);
             serving.certified(batches, range);
@@ -360,6 +378,7 @@ public final class NodeAssembly {
 
         @Override
         public void standingChanged(Standing standing) {
+            isCurrent = standing == Standing.CURRENT;
             observer.onStandingChanged(standing);
             serving.standingChanged(standing);
         }
@@ -414,12 +433,17 @@ public final class NodeAssembly {
 
         @Override
         public void read(Runnable task) {
-            platform.worker(Platform.Job.CLIENT_READS).execute(task);
+            platform.worker(Platform.Job.CLIENT_READS).execute(() -> ColdHistory.withoutWaiting(task));
         }
 
         @Override
         public void readBacklog(Runnable task) {
-            platform.worker(Platform.Job.BACKLOG_READS).execute(task);
+            platform.worker(Platform.Job.BACKLOG_READS).execute(() -> ColdHistory.withoutWaiting(task));
+        }
+
+        @Override
+        public void readCold(Runnable task) {
+            Objects.requireNonNull(cold).reads().execute(task);
         }
 
         @Override

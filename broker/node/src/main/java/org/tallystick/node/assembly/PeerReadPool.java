@@ -3,8 +3,11 @@ package org.tallystick.node.assembly;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import org.tallystick.cold.ColdHistory;
 import org.tallystick.consensus.catchup.HistoryServer;
+import org.tallystick.consensus.durable.ColdReadException;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.node.work.Worker;
 
@@ -37,16 +40,27 @@ final class PeerReadPool {
     synchronized void answer(int member, HistoryQuery query) {
         Queue<HistoryQuery> waiting = queriesByPeer.get(member);
         if (waiting.size() < MAX_QUERIES_PER_PEER && waiting.add(query) && waiting.size() == 1) {
-            worker.execute(() -> read(member, query));
+            begin(member, query);
         }
     }
 
+    private void begin(int member, HistoryQuery query) {
+        worker.execute(() -> ColdHistory.withoutWaiting(() -> read(member, query)));
+    }
+
+    /** One that needs cold history begins again on other threads, so that an object store which hangs holds up no other peer. */
     private void read(int member, HistoryQuery query) {
         long startMicros = platform.nowMicros();
+        boolean isOver = true;
         try {
             platform.peers().send(member, server.answer(query));
+        } catch (ColdReadException notOnThisThread) {
+            isOver = false;
+            Objects.requireNonNull(platform.cold()).reads().execute(() -> read(member, query));
         } finally {
-            worker.after(platform.nowMicros() - startMicros, () -> endRest(member));
+            if (isOver) {
+                worker.after(platform.nowMicros() - startMicros, () -> endRest(member));
+            }
         }
     }
 
@@ -55,7 +69,7 @@ final class PeerReadPool {
         waiting.remove();
         HistoryQuery next = waiting.peek();
         if (next != null) {
-            worker.execute(() -> read(member, next));
+            begin(member, next);
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.tallystick.node.assembly;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.ParentQuestion;
@@ -68,6 +69,11 @@ public interface Platform {
     }
 
     Scrubber.Rate scrubRate();
+
+    /** Null if the node keeps all its history on the disk. */
+    default @Nullable ColdWork cold() {
+        return null;
+    }
 
     /** It stores each new roster before it hands that out. */
     LatestRoster rosters();

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
 import org.tallystick.config.RosterFile;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -28,6 +29,7 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.node.ColdConfig;
 import org.tallystick.storage.ReadOnlyStore;
 import org.tallystick.storage.device.StorageException;
 
@@ -61,7 +63,18 @@ public final class FolderAudit {
      */
     public static Optional<String> run(Path folder, Roster roster, Path scratch, AuditReport report)
             throws IOException {
-        try (var view = new ReadOnlyStore(folder, roster, scratch, note -> report.onProblem(findingIn(note)))) {
+        return run(folder, null, roster, scratch, report);
+    }
+
+    /** The same, together with what has left the folder for cold history. */
+    public static Optional<String> run(
+            Path folder, @Nullable ColdConfig coldConfig, Roster roster, Path scratch, AuditReport report)
+            throws IOException {
+        try (ColdStore cold = coldConfig == null ? null : coldConfig.open();
+                var view = new ReadOnlyStore(folder, roster, scratch, note -> report.onProblem(findingIn(note)))) {
+            if (cold != null) {
+                cold.serveReadsOf(view.history(), view.seat());
+            }
             var audit = new FolderAudit(view.history(), withChangesIn(folder, roster, report), report);
             audit.checkAll(view.seat().groupId(), view.partitions());
             return Optional.of(audit.roster.memberName(view.seat().member()) + " in group "

@@ -1,14 +1,18 @@
 package org.tallystick.node.doctor;
 
+import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.ColdConfig;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.clients.OpenFiles;
 
@@ -36,6 +40,9 @@ public final class Doctor {
         findings.add(ClockChecks.ofKernel());
         findings.addAll(members.findings());
         findings.addAll(DiskChecks.run(config.dataFolder()));
+        if (config.cold() != null) {
+            findings.add(coldHistory(config.cold(), config.seat()));
+        }
         findings.add(openFiles(
                 running.isPresent() ? "The node" : "A node started from this shell",
                 running.map(RunningNode::openFileLimit).orElseGet(OpenFiles::limit),
@@ -62,6 +69,20 @@ public final class Doctor {
                         "keys",
                         authority + " lies beside the node. Whoever breaks in here could sign for your member.",
                         "Move it to a machine with no network. No node needs it."));
+    }
+
+    private static Finding coldHistory(ColdConfig config, Seat seat) {
+        try (ColdStore cold = config.open()) {
+            cold.probe(seat);
+            return Finding.ok(
+                    "cold store",
+                    "The " + cold.objects() + " writes, reads, lists and deletes, and bears no other seal.");
+        } catch (IOException e) {
+            return Finding.problem(
+                    "cold store",
+                    (e instanceof FileSystemException ? e : e.getMessage()) + ".",
+                    "Check \"cold\", and that the credentials may put, get, list and delete. Until then history stays on the disk, and what has left it cannot be read here.");
+        }
     }
 
     static Finding openFiles(String whose, long limit, int maxClients, int members) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.Journal;
@@ -229,7 +230,12 @@ public final class NodeRecovery {
 
     private <T> T onStoppedNode(Function<Store, RecoveredState> stateOf, Step<T> step) throws IOException {
         boolean isFolderNew = !Files.exists(config.dataFolder());
-        try (Store store = DataFolder.open(config.dataFolder(), seat, notes)) {
+        ColdStore cold = config.cold() == null ? null : config.cold().open();
+        try (cold;
+                Store store = DataFolder.open(config.dataFolder(), seat, notes)) {
+            if (cold != null) {
+                cold.serveReadsOf(store, seat);
+            }
             if (isFolderNew) {
                 config.closeDataFolderToOthers(notes);
             }

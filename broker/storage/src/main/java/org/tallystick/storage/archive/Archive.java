@@ -206,6 +206,11 @@ public final class Archive {
                 .toList();
     }
 
+    /** The lowest height from this one on that some block holds, or {@link Long#MAX_VALUE}. */
+    public long firstHeightFrom(int partition, long height) throws IOException {
+        return index.firstHeightFrom(partition, height);
+    }
+
     /** The greatest height between these two at which a block ends, or else {@code above}. */
     public long lastEndBetween(int partition, long above, long below) throws IOException {
         return index.lastEndBetween(partition, above, below);

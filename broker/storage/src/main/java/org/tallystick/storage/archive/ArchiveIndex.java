@@ -139,6 +139,24 @@ final class ArchiveIndex {
         return found;
     }
 
+    /** Blocks lie in the order of their ends, so one that comes later may begin up to a range earlier. */
+    long firstHeightFrom(int partition, long height) throws IOException {
+        byte[] end = blockKey(partition, Long.MAX_VALUE, 0);
+        long[] first = {Long.MAX_VALUE};
+        store.scan(blockKey(partition, height, Long.MAX_VALUE), (key, value) -> {
+            if (Arrays.compareUnsigned(key, end) > 0) {
+                return false;
+            }
+            BlockEntry block = intact(key, value, BlockEntry::read).orElse(null);
+            if (block != null) {
+                first[0] = Math.min(
+                        first[0], Math.max(height, block.start().parent().height() + 1));
+            }
+            return block == null || (first[0] > height && block.lastHeight() - first[0] < Limits.MAX_RANGE_BATCHES);
+        });
+        return first[0];
+    }
+
     Optional<BlockEntry> block(long file, FileSummary.Item item) throws IOException {
         return get(blockKey(item.partition(), item.lastHeight(), file), BlockEntry::read);
     }

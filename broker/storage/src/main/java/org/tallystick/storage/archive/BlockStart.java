@@ -16,7 +16,7 @@ import org.tallystick.storage.journal.VarLongs;
  * What a partition's log added up to just before a block. Every search is a binary search over these, and the state at
  * any height is one block's batches away, so there is no index entry for a single batch, publisher or subtree.
  *
- * @param skippedTo the height of the partition's last jump to a trim point
+ * @param skippedTo the height of the partition's last jump to a trim point or a resume point
  * @param lastCheckpointMillis the time of the last checkpoint, or 0 if there has been none since that jump
  * @param rows the sequence table in its byte form, since most readers of a block do not need it
  */
@@ -34,6 +34,11 @@ public record BlockStart(ChainHead parent, long skippedTo, Accumulator history, 
 
     public SequenceTable sequences() {
         return new SequenceTable(ByteReader.decode(rows, SequenceTable::readEntries));
+    }
+
+    /** The same state, in a log whose last jump was to that height. */
+    public BlockStart afterJumpTo(long height) {
+        return new BlockStart(parent, height, history, lastCheckpointMillis, rows);
     }
 
     /** The state after these batches, which must follow the parent. */

@@ -42,6 +42,11 @@ record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) imple
         return dyingFromMillis <= millis && millis < goneMillis;
     }
 
+    /** About the time of its newest batch. */
+    long newestMillis() {
+        return endMillis - DYING_PARTS * (endMillis - dyingFromMillis);
+    }
+
     boolean isBrief() {
         return endMillis - dyingFromMillis <= KeepPolicy.BRIEF_RETENTION_SECONDS * 1000L / DYING_PARTS;
     }

@@ -1,6 +1,7 @@
 package org.tallystick.storage.archive;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.ledger.codec.ByteReader;
@@ -16,11 +17,13 @@ import org.tallystick.ledger.proof.QuorumProof;
 /** Batches and a certificate for the last, as bytes that have passed their checksums. The buffers are never consumed. */
 public record RawRange(List<ByteBuffer> batches, ByteBuffer certificate) {
     public static RawRange of(CertifiedRange range) {
-        return new RawRange(
-                range.batches().stream()
-                        .map(batch -> ByteBuffer.wrap(batch.encode()))
-                        .toList(),
-                ByteBuffer.wrap(range.certificate().encode()));
+        var out = new ByteWriter(range.sizeBytes());
+        var batches = new ArrayList<ByteBuffer>(range.batches().size());
+        for (Batch batch : range.batches()) {
+            int from = out.size();
+            batches.add(ByteBuffer.wrap(out.put(batch).array(), from, batch.sizeBytes()));
+        }
+        return new RawRange(batches, ByteBuffer.wrap(range.certificate().encode()));
     }
 
     public int batchBytes() {

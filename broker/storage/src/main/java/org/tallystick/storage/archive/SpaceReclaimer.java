@@ -142,7 +142,7 @@ final class SpaceReclaimer {
     }
 
     private boolean free(ArchiveIndex.FileKey key, FileSummary file, TrimState trimmed) throws IOException {
-        List<FileSummary.Item> needed = neededOf(file, trimmed);
+        List<FileSummary.Item> needed = stayingOf(file, trimmed);
         if (!needed.isEmpty()) {
             long now = trimmed.newestMillis();
             boolean isWhole = needed.size() == file.items().size();
@@ -172,7 +172,8 @@ final class SpaceReclaimer {
         // only a small part of each file.
         boolean isAnyGainEnough = !archive.hasRoom()
                 && file.items().stream()
-                        .anyMatch(block -> block.firstHeight() <= trimmed.startHeight(block.partition()));
+                        .anyMatch(block -> block.firstHeight() <= trimmed.startHeight(block.partition())
+                                || !trimmed.isNeeded(block.partition(), block.firstHeight(), block.lastHeight()));
         return isAnyGainEnough ? Math.max(bytes, file.leastBytes() - 1) : bytes;
     }
 
@@ -200,8 +201,21 @@ final class SpaceReclaimer {
 
     private static List<FileSummary.Item> neededOf(FileSummary file, TrimState trimmed) {
         return file.items().stream()
-                .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
+                .filter(block -> trimmed.isNeeded(block.partition(), block.firstHeight(), block.lastHeight()))
                 .toList();
+    }
+
+    /** A file's blocks become safe in cold history one after another. To move the rest meanwhile would write much of it again. */
+    private List<FileSummary.Item> stayingOf(FileSummary file, TrimState trimmed) {
+        List<FileSummary.Item> needed = neededOf(file, trimmed);
+        long coolingMillis = trimmed.coolingMillis();
+        boolean isCooling =
+                coolingMillis > 0 && trimmed.newestMillis() < file.lifetime().newestMillis() + coolingMillis;
+        return needed.isEmpty() || !isCooling
+                ? needed
+                : file.items().stream()
+                        .filter(block -> block.lastHeight() > trimmed.startHeight(block.partition()))
+                        .toList();
     }
 
     /**

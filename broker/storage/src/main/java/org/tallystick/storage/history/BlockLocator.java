@@ -5,24 +5,27 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.state.LogBounds;
 import org.tallystick.storage.state.StoreState;
 
-/** Finds a readable block for a height, in the journal or the archive, and keeps the list of those that have none. */
+/** Finds a readable block for a height, in the journal, the archive or cold history, and keeps the list of those that have none. */
 public final class BlockLocator {
     private static final int MAX_KNOWN_DAMAGE = 1 << 16;
     private static final int MAX_COPIES = 8;
 
     final StoreState storeState;
     final Archive archive;
+    volatile @Nullable ColdTier cold;
 
     /** From the height after which to fetch, to the last height known to be affected. */
     final NavigableMap<Height, Long> damage = new ConcurrentSkipListMap<>(
@@ -33,22 +36,18 @@ public final class BlockLocator {
         private static final long serialVersionUID = 1;
     }
 
-    interface Use<T> {
-        T apply(Block block) throws IOException;
-    }
-
     public BlockLocator(StoreState storeState, Archive archive) {
         this.storeState = storeState;
         this.archive = archive;
     }
 
     /** Uses a block that holds the height. If there is none that works, notes the damage and throws it. */
-    <T> T use(int partition, long height, Use<T> use) throws TrimmedException {
+    <T> T use(int partition, long height, BlockUse<T> use) throws TrimmedException {
         return use(partition, height, use, false);
     }
 
     /** @param followsGoodData true if the height before is known to be readable, so that a repair can start right here */
-    <T> T use(int partition, long height, Use<T> use, boolean followsGoodData) throws TrimmedException {
+    <T> T use(int partition, long height, BlockUse<T> use, boolean followsGoodData) throws TrimmedException {
         Exception problem = null;
         Block failed = null;
         // The second round looks afresh, which also covers a block that was moved during the first.
@@ -66,13 +65,40 @@ public final class BlockLocator {
                 problem = e;
             }
         }
+        ColdTier tier = partition == Catalog.GOVERNANCE_PARTITION ? null : cold;
+        long coldEnd = 0;
+        if (tier != null && height > storeState.startHeight(partition)) {
+            try {
+                Optional<T> found = tier.use(partition, height, use);
+                if (found.isPresent()) {
+                    return found.get();
+                }
+                coldEnd = followsGoodData || failed != null
+                        ? 0
+                        : tier.lastEndBetween(partition, storeState.startHeight(partition), height);
+                problem = problem != null
+                        ? problem
+                        : new IOException("neither the disk nor cold history has a good copy");
+            } catch (IOException e) {
+                if (failed == null) {
+                    // An outage is no loss. To fetch all that readers ask for meanwhile would fill the disk.
+                    throw new DamagedHistoryException(
+                            "Partition " + partition + ": the batch at height " + height
+                                    + " is not on the disk, and cold history cannot be read (" + e.getMessage()
+                                    + "). Subscribers can read it from other members.",
+                            e);
+                }
+            }
+        }
         long start = storeState.startHeight(partition);
         if (height <= start) {
             throw new TrimmedException();
         }
         long after = followsGoodData
                 ? height - 1
-                : failed != null ? failed.firstHeight() - 1 : beforeHole(partition, start, height);
+                : failed != null
+                        ? failed.firstHeight() - 1
+                        : beforeHole(partition, start, Math.max(start, coldEnd), height);
         if (damage.size() < MAX_KNOWN_DAMAGE) {
             damage.merge(new Height(partition, after), failed == null ? height : failed.lastHeight(), Math::max);
         }
@@ -83,10 +109,10 @@ public final class BlockLocator {
      * A repair needs the state before its range, and where the index has no block, only the last block below has one. At the trim
      * point it takes the peer's LogStart, which comes if we ask from below.
      */
-    private long beforeHole(int partition, long start, long height) {
+    private long beforeHole(int partition, long start, long knownEnd, long height) {
         long end;
         try {
-            end = archive.lastEndBetween(partition, start, height);
+            end = archive.lastEndBetween(partition, knownEnd, height);
         } catch (IOException e) {
             end = height - 1;
         }
@@ -107,6 +133,36 @@ public final class BlockLocator {
                     copies));
         }
         return blocks;
+    }
+
+    /** True if a height that is not on the disk may well be in cold history. */
+    boolean goesCold(int partition) {
+        ColdTier tier = cold;
+        return tier != null && partition != Catalog.GOVERNANCE_PARTITION && tier.takes(storeState.retention(partition));
+    }
+
+    /** See {@link LocalLog#nextOnDisk}. */
+    long nextOnDisk(int partition, long afterHeight) {
+        LogBounds bounds = storeState.bounds(partition);
+        long from = Math.max(afterHeight, bounds.start().height()) + 1;
+        try {
+            if (!bounds.holds(from) || archive.firstHeightFrom(partition, from) == from) {
+                return from;
+            }
+            long recent = bounds.head().height() + 1;
+            for (long low = from; low < recent; ) {
+                long middle = low == from ? from : (low + recent) >>> 1;
+                boolean isRecent =
+                        storeState.recentBlockHolding(partition, middle).isPresent();
+                recent = isRecent ? middle : recent;
+                low = isRecent ? low : middle + 1;
+            }
+            // The archive is asked again, since blocks may have moved there meanwhile.
+            return Math.min(recent, archive.firstHeightFrom(partition, from));
+        } catch (IOException e) {
+            // Reading that height reports it.
+            return from;
+        }
     }
 
     /** The state just after a height, which is the trim point's or above, and below the head. */

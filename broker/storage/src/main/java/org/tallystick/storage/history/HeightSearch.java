@@ -22,6 +22,8 @@ public final class HeightSearch {
 
     private record Searched(OptionalLong match, long lastHeight) {}
 
+    private record Probed(BlockStart start, long firstHeight, long lastHeight) {}
+
     public HeightSearch(BlockLocator blocks) {
         this.blocks = blocks;
         this.storeState = blocks.storeState;
@@ -124,7 +126,10 @@ public final class HeightSearch {
         long low = bounds.start().height() + 1;
         long best = low;
         for (long high = bounds.head().height(); low <= high; ) {
-            Block block = blocks.use(bounds.head().partition(), (low + high) >>> 1, found -> found);
+            Probed block = blocks.use(
+                    bounds.head().partition(),
+                    (low + high) >>> 1,
+                    found -> new Probed(found.start(), found.firstHeight(), found.lastHeight()));
             if (isEarlyEnough.test(block.start())) {
                 best = Math.max(best, block.firstHeight());
                 low = block.lastHeight() + 1;

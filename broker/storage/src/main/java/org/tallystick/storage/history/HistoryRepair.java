@@ -32,8 +32,10 @@ public final class HistoryRepair {
 
     private final BlockLocator blocks;
     private final StoreState storeState;
+    private final LocalLog local;
 
-    public HistoryRepair(BlockLocator blocks) {
+    public HistoryRepair(BlockLocator blocks, LocalLog local) {
+        this.local = local;
         this.blocks = blocks;
         this.storeState = blocks.storeState;
     }
@@ -57,6 +59,8 @@ public final class HistoryRepair {
                 ? null
                 : startOf(range, peersStart).orElse(null);
         if (start != null) {
+            // Before, so that the copy is not dropped at once, and afterwards, so that it is found and uploaded.
+            local.recall(partition, start.parent().height(), last);
             blocks.archive.add(
                     List.of(new IncomingBlock(
                             start,
@@ -66,6 +70,7 @@ public final class HistoryRepair {
                             storeState.retention(partition),
                             (out, _) -> RawRange.of(range).writeWithLengths(out))),
                     JournalSpan.NONE);
+            local.recall(partition, start.parent().height(), last);
         }
         // Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins.
         var touched = blocks.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);
@@ -131,7 +136,9 @@ public final class HistoryRepair {
                 height = blocks.use(
                         partition,
                         height,
-                        block -> block.firstHeight() + block.readAll().batches().size(),
+                        block -> block.start().parent().height()
+                                + 1
+                                + block.readAll().batches().size(),
                         height > first);
             }
             return true;
@@ -156,7 +163,7 @@ public final class HistoryRepair {
             if (start == null
                     && peersStart != null
                     && peersStart.snapshot().height() == parent
-                    && parent >= bounds.skippedTo()) {
+                    && parent >= Math.min(bounds.skippedTo(), bounds.start().height())) {
                 start = new BlockStart(
                         peersStart.snapshot().head(),
                         bounds.skippedTo(),
@@ -169,7 +176,8 @@ public final class HistoryRepair {
                 start = blocks.use(partition, parent, block -> blocks.roll(block, parent));
             }
             return Optional.ofNullable(start)
-                    .filter(known -> known.parent().isFollowedBy(range.first().header()));
+                    .filter(known -> known.parent().isFollowedBy(range.first().header()))
+                    .map(known -> known.afterJumpTo(bounds.skippedTo()));
         } catch (IOException | MalformedException | DamagedHistoryException | BlockLocator.TrimmedException e) {
             return Optional.empty();
         }

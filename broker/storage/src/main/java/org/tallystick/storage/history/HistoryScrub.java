@@ -66,7 +66,10 @@ public final class HistoryScrub {
         long bytes = 0;
         while (done < partitions.size() && bytes < maxBytes) {
             LogBounds bounds = blocks.storeState.bounds(partitions.get(done));
-            after = Math.max(after, bounds.start().height());
+            // Cold history has a scrub of its own.
+            after = blocks.goesCold(partitions.get(done))
+                    ? blocks.nextOnDisk(partitions.get(done), after) - 1
+                    : Math.max(after, bounds.start().height());
             if (end == null || end.partition() != partitions.get(done)) {
                 end = new Height(partitions.get(done), bounds.head().height());
             }

@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
@@ -113,6 +114,7 @@ public final class RecordReader {
             case RecordType.VIEW -> new JournalRecord.View(in.u32(), in.i64(), in.i64());
             case RecordType.RELEASED -> new JournalRecord.Released(in.u32(), Digest.read(in));
             case RecordType.SKIPPED -> new JournalRecord.Skipped(LogStart.read(in));
+            case RecordType.RESUMED -> new JournalRecord.Resumed(ResumePoint.read(in));
             case RecordType.COUNTER -> new JournalRecord.Counter(in.i64());
             case RecordType.WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));
             case RecordType.AMNESIA -> new JournalRecord.Amnesia(in.bool());

@@ -242,6 +242,7 @@ public final class RecordWriter {
             case JournalRecord.Released released ->
                 out.u8(RecordType.RELEASED).u32(released.partition()).put(released.batchHash());
             case JournalRecord.Skipped skipped -> out.u8(RecordType.SKIPPED).put(skipped.start());
+            case JournalRecord.Resumed resumed -> out.u8(RecordType.RESUMED).put(resumed.point());
             case JournalRecord.Counter counter -> out.u8(RecordType.COUNTER).i64(counter.value());
             case JournalRecord.Witnessed witnessed ->
                 out.u8(RecordType.WITNESSED).put(witnessed.progress());

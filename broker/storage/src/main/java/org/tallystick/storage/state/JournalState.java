@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
@@ -109,6 +110,7 @@ final class JournalState {
             case JournalRecord.Released released ->
                 partition(released.partition()).release(released.batchHash());
             case JournalRecord.Skipped(LogStart start) -> skip(start);
+            case JournalRecord.Resumed(ResumePoint point) -> resume(point);
             case JournalRecord.View view -> {
                 PartitionState partition = partition(view.partition());
                 partition.view = view.view();
@@ -172,6 +174,16 @@ final class JournalState {
         }
         if (partition.id == Catalog.GOVERNANCE_PARTITION) {
             govern(batch.batch());
+        }
+    }
+
+    private void resume(ResumePoint point) {
+        PartitionState partition = partition(point.partition());
+        if (point.head().height() > partition.log.height()) {
+            Snapshot startBefore = partition.log.summary().start();
+            partition.log.resumeAt(point);
+            partition.dropSettled();
+            noteTrim(startBefore, partition);
         }
     }
 

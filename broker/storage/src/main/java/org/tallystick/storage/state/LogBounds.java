@@ -14,7 +14,7 @@ import org.tallystick.ledger.proof.LogStart;
  * The part of a partition's log that can be read.
  *
  * @param start the trim point
- * @param skippedTo the height of the last jump to a peer's trim point, or 0
+ * @param skippedTo the height of the last jump, to a peer's trim point or to a resume point, or 0
  * @param checkpointHeight of the latest checkpoint that names this trim point, or 0
  * @param peersCheckpoint stands in for that after a jump, until the log has caught up with it, or has outlived it
  */

@@ -2,8 +2,10 @@ package org.tallystick.storage.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -12,6 +14,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.LogStart;
@@ -36,7 +39,7 @@ final class LogState {
     // to move.
     private final ByteWriter start = new ByteWriter(128);
     private long skippedTo;
-    private long checkpointHeight;
+    private volatile long checkpointHeight;
     private @Nullable CertifiedCheckpoint peersCheckpoint;
 
     private volatile long startHeight;
@@ -55,6 +58,7 @@ final class LogState {
     private LogSummary summary;
     private SequenceTable sequences;
     private @Nullable GrowingBlock growing;
+    private @Nullable Consumer<ResumePoint> wantsResumePoint;
 
     /** It ends where the recent blocks begin. */
     private @Nullable OpenBlock open;
@@ -84,7 +88,11 @@ final class LogState {
         sequences = image.sequences();
     }
 
-    /** The one method that needs no lock. */
+    /** This and the next need no lock. */
+    long checkpointHeight() {
+        return checkpointHeight;
+    }
+
     long startHeight() {
         return startHeight;
     }
@@ -157,7 +165,19 @@ final class LogState {
         }
     }
 
+    void atNextCheckpoint(Consumer<ResumePoint> take) {
+        wantsResumePoint = take;
+    }
+
     void appendCheckpoint(Batch batch) {
+        if (wantsResumePoint != null && !summary.lacksMarks()) {
+            List<SequenceEntry> rows = sequences.entries();
+            List<Long> lastHeights = rows.stream()
+                    .map(row -> sequences.get(sequences.find(row.key()), LAST_HEIGHT))
+                    .toList();
+            wantsResumePoint.accept(new ResumePoint(head(), summary.copy(), rows, lastHeights));
+            wantsResumePoint = null;
+        }
         summary.add(batch);
         sequences.add(batch);
         setBounds(bounds().after(batch));
@@ -166,10 +186,26 @@ final class LogState {
     void skipTo(LogStart start) {
         summary = LogSummary.at(start);
         sequences = new SequenceTable(start.sequences(), 1);
+        jumpTo(LogBounds.at(start));
+    }
+
+    void resumeAt(ResumePoint point) {
+        summary = point.summary().copy();
+        sequences = new SequenceTable(point.sequences(), 1);
+        for (int i = 0; i < point.sequences().size(); i++) {
+            sequences.set(
+                    sequences.find(point.sequences().get(i).key()),
+                    LAST_HEIGHT,
+                    point.lastHeights().get(i));
+        }
+        jumpTo(new LogBounds(summary.start().head(), point.head(), point.head().height(), 0, null));
+    }
+
+    private void jumpTo(LogBounds bounds) {
         recent.clear();
         open = null;
         growing = null;
-        setBounds(LogBounds.at(start));
+        setBounds(bounds);
     }
 
     @Nullable

@@ -90,6 +90,12 @@ final class PartitionState {
         }
     }
 
+    LogBranch branch(RecoveryBases recovery) {
+        boolean isKept = recovery.basesAfter(id, Math.max(0, lockView)).stream()
+                .noneMatch(base -> base.leavesOut(log.height(), log.head().hash()));
+        return new LogBranch((int) LeaderSchedule.recoveryOf(Math.max(0, lockView)), isKept, recovery);
+    }
+
     boolean hasLockFromBefore(RecoveryBases recovery) {
         return lock != null && recovery.number() > LeaderSchedule.recoveryOf(lockView);
     }

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
@@ -341,6 +342,34 @@ public final class StoreState implements TrimState {
 
     public RecoveryBases enactedRecovery() {
         return locked(state::enactedRecovery);
+    }
+
+    public LogBranch branch(int partition) {
+        return locked(() -> partitionOf(partition).branch(state.enactedRecovery()));
+    }
+
+    /** As of the frames applied so far, so it is cheap. */
+    public LogSize size(int partition) {
+        return locked(() -> {
+            LogState log = partitionOf(partition).log;
+            return new LogSize(log.height(), log.summary().totalBytes(), state.catalog.retentionOf(partition));
+        });
+    }
+
+    /** See {@link LogBounds}. It is as of the frames applied so far. */
+    public long checkpointHeight(int partition) {
+        PartitionState known = state.partitions.get(partition);
+        return known == null ? 0 : known.log.checkpointHeight();
+    }
+
+    /** @param take is called once, under the lock. It replaces any that has not been called yet */
+    public void atNextCheckpoint(int partition, Consumer<ResumePoint> take) {
+        lock.lock();
+        try {
+            partitionOf(partition).log.atNextCheckpoint(take);
+        } finally {
+            lock.unlock();
+        }
     }
 
     public Retention retention(int partition) {

@@ -47,7 +47,8 @@ class ArchitectureTest {
             Map.entry("consensus", List.of("ledger")),
             Map.entry("storage", List.of("ledger", "consensus")),
             Map.entry("serving", List.of("ledger", "consensus")),
-            Map.entry("node", List.of("ledger", "config", "transport", "consensus", "storage", "serving")),
+            Map.entry("cold", List.of("ledger", "consensus", "storage")),
+            Map.entry("node", List.of("ledger", "config", "transport", "consensus", "storage", "cold", "serving")),
             Map.entry("gateway", List.of("ledger", "config", "transport", "client")),
             Map.entry("cli", List.of("ledger", "config", "transport", "client", "node", "gateway")),
             // Test code. The checker judges the rest, so it shares no code with it.
@@ -55,7 +56,7 @@ class ArchitectureTest {
             Map.entry("knownbugs", List.of()),
             Map.entry(
                     "simulator",
-                    List.of("ledger", "config", "consensus", "storage", "serving", "client", "node", "faults")),
+                    List.of("ledger", "config", "consensus", "storage", "cold", "serving", "client", "node", "faults")),
             Map.entry(
                     "stories",
                     List.of(
@@ -77,6 +78,7 @@ class ArchitectureTest {
                             "transport",
                             "consensus",
                             "storage",
+                            "cold",
                             "client",
                             "node",
                             "gateway",
@@ -86,7 +88,17 @@ class ArchitectureTest {
     static final Set<String> MODULES = new TreeSet<>(MAY_USE.keySet());
 
     private static final List<String> SHIPPED = List.of(
-            "ledger", "config", "transport", "client", "consensus", "storage", "serving", "node", "gateway", "cli");
+            "ledger",
+            "config",
+            "transport",
+            "client",
+            "consensus",
+            "storage",
+            "cold",
+            "serving",
+            "node",
+            "gateway",
+            "cli");
 
     private static final JavaClasses CODE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -197,7 +197,7 @@ final class SyncedState {
                 isHalted = status.isHalted();
             }
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
-            case JournalRecord.Starts _, JournalRecord.Skipped _ -> {}
+            case JournalRecord.Starts _, JournalRecord.Skipped _, JournalRecord.Resumed _ -> {}
         }
     }
 

@@ -66,7 +66,13 @@ final class NodeAudit implements NodeObserver {
         long before = heights.getOrDefault(certified.partition(), 0L);
         long after = batches.getFirst().height() - 1;
         heights.put(certified.partition(), certified.last().height());
-        if (after != before) {
+        if (after > before
+                && machine.storage().bucket() != null
+                && batches.getFirst().isCheckpoint()
+                && after > context.messageRecord().trimmedHeights(certified.partition())) {
+            // RandomColdHistory checks that it can read what lies between.
+            world.record(Milestone.RESUMED_FROM_COLD_HISTORY, machine);
+        } else if (after != before) {
             // Only a node that does not know the recovery may take a lost branch, and that has trim points of its own.
             boolean isLost = context.messageRecord().isLost(certified.last().hash());
             Invariant.NOTHING_IS_DROPPED_EARLY.require(
@@ -103,7 +109,7 @@ final class NodeAudit implements NodeObserver {
 
     @Override
     public void onDamagedRead(DamagedHistoryException damage) {
-        machine.storage().onDamageFound(damage.toString());
+        machine.storage().onFailedRead(damage.toString());
     }
 
     @Override

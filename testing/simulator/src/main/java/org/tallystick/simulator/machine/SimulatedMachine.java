@@ -2,11 +2,14 @@ package org.tallystick.simulator.machine;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ColdCounters;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.PeerMessage;
@@ -78,6 +81,10 @@ public final class SimulatedMachine {
     public <T> T whileStopped(Function<StoppedReplica, T> tool) {
         kill();
         Store store = storage.openStore(Runnable::run, _ -> {});
+        SimulatedBucket bucket = storage.bucket();
+        if (bucket != null) {
+            bucket.open().serveReadsOf(store, seat);
+        }
         RecoveredState recovered = store.recovered();
         storage.onRecovered(recovered);
         try {
@@ -276,6 +283,37 @@ public final class SimulatedMachine {
     /** How far a partition is certified on its disk, or 0 while it is down. */
     public long height(int partition) {
         return process == null ? 0 : process.store().height(partition);
+    }
+
+    /** It must be running. */
+    public Store store() {
+        return Objects.requireNonNull(process).store();
+    }
+
+    /** Empty once a whole round of cold history's audit, and of its scrub, has found nothing, and no repair waits. */
+    public Supplier<Optional<String>> watchColdHistory() {
+        return new Supplier<>() {
+            private @Nullable ColdCounters seen;
+            private long faults;
+            private long audits;
+            private long scrubs;
+
+            @Override
+            public Optional<String> get() {
+                ColdCounters now = process == null
+                        ? null
+                        : Objects.requireNonNull(process.cold()).history().counters();
+                if (now != null && (!now.equals(seen) || now.faults.sum() != faults || knowsOfDamage())) {
+                    seen = now;
+                    faults = now.faults.sum();
+                    audits = now.auditRounds.sum();
+                    scrubs = now.scrubRounds.sum();
+                }
+                return now != null && now.auditRounds.sum() >= audits + 2 && now.scrubRounds.sum() >= scrubs + 2
+                        ? Optional.empty()
+                        : Optional.of(name + " has not mended its cold history");
+            }
+        };
     }
 
     public long scrubRounds() {

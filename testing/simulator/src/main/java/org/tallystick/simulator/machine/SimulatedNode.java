@@ -8,6 +8,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ColdHistory;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.inspect.InspectedMessage;
@@ -28,6 +30,7 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.assembly.ColdWork;
 import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.assembly.Platform;
@@ -61,6 +64,7 @@ final class SimulatedNode implements Platform, PeerSender {
 
     private final LatestRoster rosters;
     private final Store store;
+    private final @Nullable ColdWork cold;
     private final NodeAudit audit;
     private final NodeAssembly assembly;
     private final LoopTimer loopTimer;
@@ -94,6 +98,12 @@ final class SimulatedNode implements Platform, PeerSender {
         audit = new NodeAudit(context, machine, () -> replica().epoch());
         store = machine.storage()
                 .openStore(task -> after(machine.storage().drawBackgroundMicros(), task), audit::onNote);
+        SimulatedBucket bucket = machine.storage().bucket();
+        Worker afar =
+                (delayMicros, task) -> after(delayMicros + context.dice().anyScale(100, 100 * World.MILLISECOND), task);
+        cold = bucket == null
+                ? null
+                : new ColdWork(new ColdHistory(bucket.open(), seat, store, audit::onNote), afar, afar);
         boot = context.dice().nextLong();
         var settings = new NodeAssembly.Settings(
                 seat, keys, context.tuning(), machine.admissionSizes(), context.signatures(), boot);
@@ -370,6 +380,11 @@ final class SimulatedNode implements Platform, PeerSender {
     }
 
     @Override
+    public @Nullable ColdWork cold() {
+        return cold;
+    }
+
+    @Override
     public Journal journal() {
         return records -> machine.storage().append(store, records);
     }
@@ -388,6 +403,8 @@ final class SimulatedNode implements Platform, PeerSender {
     @Override
     public Scrubber.Rate scrubRate() {
         int step = Math.max(SCRUB_STEP_BYTES, (int) (machine.storage().bytesOfHistory() / MAX_SCRUB_STEPS_PER_ROUND));
+        SimulatedBucket bucket = machine.storage().bucket();
+        step = bucket == null ? step : Math.max(step, (int) (bucket.sizeBytes() / 4));
         return new Scrubber.Rate(2L * step, step, Duration.ofMillis(500));
     }
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ColdSettings;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
@@ -70,6 +71,8 @@ public final class SimulatedStorage {
     private boolean hasLostVotes;
     private boolean knowsOfAmnesia;
     private boolean needsWitness;
+    private @Nullable SimulatedBucket bucket;
+    private boolean hasLostADisk;
 
     SimulatedStorage(GroupContext context, Seat seat, String name) {
         this.context = context;
@@ -83,6 +86,21 @@ public final class SimulatedStorage {
         // Both ways of making history are tried in every run.
         StoreOptions options = seat.member() % 2 == 0 ? StoreOptions.TINY : StoreOptions.TINY.with(KeepPolicy.OFTEN);
         return Store.open(disk, index, seat, options, background, context.dice(), notes);
+    }
+
+    /** From its next start on. */
+    public void useColdHistory(ColdSettings settings) {
+        bucket = new SimulatedBucket(world, settings);
+    }
+
+    public @Nullable SimulatedBucket bucket() {
+        return bucket;
+    }
+
+    /** Its object store is about to lose what may have left the disk. That counts as rot. */
+    public void markBucketRotten() {
+        isRotten = true;
+        world.record(Milestone.COLD_OBJECTS_LOST, name);
     }
 
     void onRecovered(RecoveredState recovered) {
@@ -118,8 +136,17 @@ public final class SimulatedStorage {
         world.record(isPresent ? Milestone.AMNESIA_FOUND : Milestone.REJOINED, name);
     }
 
+    /** A read may also fail because the object store is down. That must not be taken for a loss. */
+    void onFailedRead(String failure) {
+        if (bucket == null || !bucket.hasBeenDown() || !failure.contains("cold history cannot be read")) {
+            onDamageFound(failure);
+        }
+    }
+
+    /** An old disk or resume point has an old trim point, and the object store has deleted what has expired since. */
     void onDamageFound(String damage) {
-        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten, () -> name + " found: " + damage);
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
+                isRotten || (bucket != null && hasLostADisk), () -> name + " found: " + damage);
         world.record(Milestone.DAMAGED_HISTORY_FOUND, name);
     }
 
@@ -285,6 +312,8 @@ public final class SimulatedStorage {
     }
 
     private void install(Backup backup) {
+        hasLostADisk = true;
+        isRotten |= bucket != null && bucket.hasSpoilt();
         disk = backup.disk.copy();
         index = backup.index.copy();
         roster = backup.roster;

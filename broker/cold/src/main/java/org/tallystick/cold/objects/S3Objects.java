@@ -1,7 +1,7 @@
-package org.tallystick.cold;
+package org.tallystick.cold.objects;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
@@ -20,21 +20,27 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A bucket of an S3-compatible server. All settings are explicit, so the library looks for none, and asks no other address. */
-public final class S3Objects implements ObjectStore, AutoCloseable {
+public final class S3Objects implements ObjectStore {
     private static final Duration CONNECTING = Duration.ofSeconds(5);
-    private static final Duration SILENCE = Duration.ofSeconds(30);
+    private static final Duration SILENCE = Duration.ofSeconds(15);
+    private static final Duration WHOLE_CALL = Duration.ofSeconds(120);
+    private static final int RANGE_NOT_SATISFIABLE = 416;
 
     public record Settings(URI endpoint, String region, String bucket, String accessKey, String secretKey) {
         public Settings {
-            if (!"https".equals(endpoint.getScheme()) && !"http".equals(endpoint.getScheme())) {
-                throw new IllegalArgumentException("The endpoint of cold history must be an http or https address.");
+            if (!String.valueOf(endpoint.getScheme()).matches("https?")
+                    || endpoint.getHost() == null
+                    || endpoint.getUserInfo() != null) {
+                throw new IllegalArgumentException(
+                        "the endpoint of cold history must be an address such as https://s3.example.org");
             }
             if (Stream.of(region, bucket, accessKey, secretKey).anyMatch(String::isBlank)) {
                 throw new IllegalArgumentException(
-                        "Cold history needs a region, a bucket, an access key and a secret key. None has a default.");
+                        "cold history needs a region, a bucket, an access key and a secret key, and none has a default");
             }
         }
 
@@ -57,7 +63,7 @@ public final class S3Objects implements ObjectStore, AutoCloseable {
         client = clientFor(settings);
     }
 
-    static S3Client clientFor(Settings settings) {
+    private static S3Client clientFor(Settings settings) {
         return S3Client.builder()
                 .endpointOverride(settings.endpoint)
                 .region(Region.of(settings.region))
@@ -66,7 +72,9 @@ public final class S3Objects implements ObjectStore, AutoCloseable {
                 // The mode "auto", which the environment could choose, asks a metadata address.
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(
-                        all -> all.defaultProfileFile(ProfileFile.aggregator().build()))
+                        all -> all.defaultProfileFile(ProfileFile.aggregator().build())
+                                .apiCallTimeout(WHOLE_CALL)
+                                .retryStrategy(retries -> retries.maxAttempts(2)))
                 // Some servers refuse the library's own checksums. Every object is read back anyway.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -78,20 +86,38 @@ public final class S3Objects implements ObjectStore, AutoCloseable {
                 .build();
     }
 
-    @Override
-    public void put(String key, byte[] bytes) throws IOException {
-        var _ = call(() ->
-                client.putObject(request -> request.bucket(settings.bucket).key(key), RequestBody.fromBytes(bytes)));
+    /** For tests and benchmarks. A node never makes its bucket, so that a wrong name is an error and not an empty store. */
+    public void createBucket() throws IOException {
+        var _ = call(() -> client.createBucket(request -> request.bucket(settings.bucket)));
     }
 
     @Override
-    public Optional<byte[]> get(String key, int maxBytes) throws IOException {
+    public void put(String key, byte[] bytes) throws IOException {
+        var _ = call(() -> client.putObject(
+                request -> request.bucket(settings.bucket).key(key),
+                RequestBody.fromContentProvider(
+                        () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream")));
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, int from, int length) throws IOException {
         return call(() -> {
-            try (InputStream in =
-                    client.getObject(request -> request.bucket(settings.bucket).key(key))) {
-                return Optional.of(ObjectStore.readAtMost(in, key, maxBytes));
+            String range = "bytes=" + from + "-" + (from + (long) length - 1);
+            try (var in = client.getObject(
+                    request -> request.bucket(settings.bucket).key(key).range(range))) {
+                Long stated = in.response().contentLength();
+                if (stated == null || stated < 0 || stated > length) {
+                    in.abort();
+                    throw new IOException("The " + settings + " does not serve parts of objects");
+                }
+                return Optional.of(ObjectBytes.read(in, stated.intValue()));
             } catch (NoSuchKeyException none) {
                 return Optional.empty();
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return Optional.of(new byte[0]);
+                }
+                throw e;
             }
         });
     }
@@ -129,5 +155,10 @@ public final class S3Objects implements ObjectStore, AutoCloseable {
     @Override
     public void close() {
         client.close();
+    }
+
+    @Override
+    public String toString() {
+        return settings.toString();
     }
 }

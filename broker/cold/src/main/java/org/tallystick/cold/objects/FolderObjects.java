@@ -1,7 +1,7 @@
-package org.tallystick.cold;
+package org.tallystick.cold.objects;
 
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,6 +18,8 @@ public final class FolderObjects implements ObjectStore {
     private static final String DRAFT_SUFFIX = ".draft";
 
     private final Path root;
+    private final List<Object> draftLocks =
+            Stream.generate(Object::new).limit(64).toList();
 
     /** The folder must exist, so that a volume that is not mounted is an error and not an empty store. */
     public FolderObjects(Path root) {
@@ -25,24 +27,27 @@ public final class FolderObjects implements ObjectStore {
     }
 
     @Override
-    public synchronized void put(String key, byte[] bytes) throws IOException {
+    public void put(String key, byte[] bytes) throws IOException {
         Path file = pathOf(key);
         Path folder = Objects.requireNonNull(file.getParent());
         Files.createDirectories(folder);
         // One name for the folder, so that crashes leave one draft at most.
         Path draft = folder.resolve(DRAFT_SUFFIX);
-        Files.write(draft, bytes);
-        sync(draft);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        synchronized (draftLocks.get(Math.floorMod(folder.hashCode(), draftLocks.size()))) {
+            Files.write(draft, bytes);
+            sync(draft);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        }
         for (Path changed = folder; changed != null && changed.startsWith(root); changed = changed.getParent()) {
             sync(changed);
         }
     }
 
     @Override
-    public Optional<byte[]> get(String key, int maxBytes) throws IOException {
-        try (InputStream in = Files.newInputStream(pathOf(key))) {
-            return Optional.of(ObjectStore.readAtMost(in, key, maxBytes));
+    public Optional<byte[]> get(String key, int from, int length) throws IOException {
+        try (var file = FileChannel.open(pathOf(key))) {
+            return Optional.of(ObjectBytes.read(
+                    Channels.newInputStream(file.position(from)), Math.clamp(file.size() - from, 0, length)));
         } catch (NoSuchFileException none) {
             return Optional.empty();
         }
@@ -68,7 +73,8 @@ public final class FolderObjects implements ObjectStore {
 
     private Path pathOf(String key) throws IOException {
         if (!Files.isDirectory(root)) {
-            throw new IOException("The folder for cold history, " + root + ", is not there. Is its volume mounted?");
+            throw new IOException(
+                    "The folder for cold history, " + root + ", is not there, or its volume is not mounted");
         }
         return root.resolve(key);
     }
@@ -77,5 +83,10 @@ public final class FolderObjects implements ObjectStore {
         try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    @Override
+    public String toString() {
+        return "folder " + root;
     }
 }

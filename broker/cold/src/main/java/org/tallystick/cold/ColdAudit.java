@@ -1,0 +1,90 @@
+package org.tallystick.cold;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Function;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.storage.history.HeightSet;
+
+/**
+ * Lists one partition after another. It deletes the segments below the certified trim point, and has those refilled that are missing.
+ * A round is spread over an hour, so partitions that are trimmed together do not all delete together. One thread at a time uses it.
+ */
+final class ColdAudit {
+    /** The next round finds any others. */
+    private static final int MAX_GAPS = 64;
+
+    private final ColdParts parts;
+    private final Function<Integer, SegmentUploader> uploaders;
+    private final Queue<Integer> left = new ArrayDeque<>();
+    private long pauseMillis;
+
+    ColdAudit(ColdParts parts, Function<Integer, SegmentUploader> uploaders) {
+        this.parts = parts;
+        this.uploaders = uploaders;
+    }
+
+    /** Returns how long to rest. A store that has lost something has probably lost more, so then it goes on at once. */
+    long step() throws IOException {
+        if (left.isEmpty()) {
+            left.addAll(parts.partitions());
+            pauseMillis = parts.settings().auditMillis() / (left.size() + 1);
+        }
+        boolean isWhole = left.isEmpty() || audit(left.remove());
+        if (left.isEmpty()) {
+            parts.counters().auditRounds.increment();
+        }
+        return isWhole ? pauseMillis : 0;
+    }
+
+    /** How far the store must have the log. Ask before listing. */
+    long owedHeight(int partition) {
+        return Math.max(
+                uploaders.apply(partition).uploadedHeight(),
+                parts.store().localLog().nextOnDisk(partition, 0) - 1);
+    }
+
+    private boolean audit(int partition) throws IOException {
+        long owed = owedHeight(partition);
+        HeightSet named = listAndExpire(partition);
+        long reached = named.endOfRunAfter(parts.store().startHeight(partition));
+        boolean isWhole = reached >= owed;
+        for (int gaps = 0; reached < owed && gaps < MAX_GAPS; gaps++) {
+            long end = Math.min(owed, named.endOfGapAfter(reached));
+            parts.refill(partition, reached, end);
+            if (parts.store().localLog().nextOnDisk(partition, reached) <= end) {
+                uploaders.apply(partition).rewind();
+            }
+            reached = named.endOfRunAfter(end);
+        }
+        return isWhole;
+    }
+
+    /** Returns the heights that the remaining segments claim to hold. */
+    private HeightSet listAndExpire(int partition) throws IOException {
+        long head = parts.store().height(partition);
+        long trimmed = parts.store().startHeight(partition);
+        var named = new HeightSet();
+        SegmentName last = null;
+        List<SegmentName> page;
+        do {
+            page = parts.bucket().namesAfter(partition, last == null ? "" : last.text(), NodeBucket.KEYS_PER_LISTING);
+            for (SegmentName name : page) {
+                if (name.lastHeight() <= trimmed) {
+                    parts.bucket().delete(name);
+                    parts.counters().expiredSegments.increment();
+                } else {
+                    named.add(name.afterHeight(), name.lastHeight());
+                }
+                last = name;
+            }
+        } while (page.size() == NodeBucket.KEYS_PER_LISTING && page.getFirst().lastHeight() <= head);
+        // It names publishers, and so must not outlast a topic that has been deleted or has fallen silent.
+        if (last != null && last.lastHeight() <= trimmed) {
+            parts.bucket().deleteResumePoint(partition);
+        }
+        return named;
+    }
+}

@@ -1,0 +1,36 @@
+package org.tallystick.cold;
+
+import java.util.List;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.storage.Store;
+
+/** What the steps of cold history's upkeep have in common. */
+record ColdParts(
+        Store store,
+        NodeBucket bucket,
+        ColdLog log,
+        SegmentCutter cutter,
+        ColdSettings settings,
+        ColdCounters counters) {
+    /** All but the governance log, which every start replays, in their order. */
+    List<Integer> partitions() {
+        return store.localLog().partitions().stream()
+                .filter(id -> id != Catalog.GOVERNANCE_PARTITION)
+                .toList();
+    }
+
+    /** Keeps whatever the disk still has of these heights, and has the rest fetched from peers. Both are then uploaded again. */
+    void refill(int partition, long afterHeight, long lastHeight) {
+        counters.onFault(partition, "it has no good copy of height " + (afterHeight + 1));
+        bucket.stampAgain();
+        log.forget(partition);
+        store.localLog().recall(partition, afterHeight, lastHeight);
+        try {
+            var _ = store.readBatch(partition, afterHeight + 1);
+            var _ = store.localLog().stateAfter(partition, afterHeight);
+        } catch (DamagedHistoryException expected) {
+            // That has put it on the list for repairs, and each repair adds the next height if that is missing too.
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package org.tallystick.cold;
+
+import java.io.IOException;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.segment.Seal;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.storage.Store;
+
+/** All that an operator gives a node for its cold history. */
+public record ColdStore(ObjectStore objects, Seal seal, ColdSettings settings) implements AutoCloseable {
+    /** For a tool that works on a stopped node. It changes nothing in the object store. */
+    public void serveReadsOf(Store store, Seat seat) {
+        store.localLog()
+                .readOnFrom(new ColdLog(new NodeBucket(this, seat, new ColdCounters(_ -> {})), store, settings));
+    }
+
+    /** Tries all that the node will do with the store, on an object of its own. It leaves nothing behind. */
+    public void probe(Seat seat) throws IOException {
+        new NodeBucket(this, seat, new ColdCounters(_ -> {})).probe();
+    }
+
+    @Override
+    public void close() {
+        objects.close();
+    }
+}

@@ -1,0 +1,230 @@
+package org.tallystick.cold;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.segment.Seal;
+import org.tallystick.cold.segment.SegmentDirectory;
+import org.tallystick.cold.segment.SegmentDraft;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.consensus.durable.ColdReadException;
+import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Seat;
+
+/** One node's part of an object store. Names only say where to look, and contents are returned only if sealed. Thread-safe. */
+final class NodeBucket {
+    static final int KEYS_PER_LISTING = 1000;
+
+    /** A segment that replaces a bad one ends less than a range beyond it, and so lies among the next so many names. */
+    static final int MAX_CANDIDATES = Limits.MAX_RANGE_BATCHES + 16;
+
+    private static final int MAX_RESUME_POINT_BYTES = 2 * Limits.MAX_FRAME_BYTES;
+    private static final ScopedValue<Boolean> MUST_NOT_WAIT = ScopedValue.newInstance();
+
+    private interface Request<T> {
+        T make() throws IOException;
+    }
+
+    private final ObjectStore objects;
+    private final Seal seal;
+    private final ColdCounters counters;
+    private final String prefix;
+    private volatile boolean isSealKnown;
+    private volatile boolean isStamped;
+    private volatile boolean isClosed;
+
+    NodeBucket(ColdStore store, Seat seat, ColdCounters counters) {
+        this.counters = counters;
+        objects = store.objects();
+        seal = store.seal();
+        prefix = seat.roster().exchange().toString().substring(0, 16) + "/seat-" + seat.member() + "-group-"
+                + seat.groupId() + "/";
+    }
+
+    /** Within the task, whatever needs the store throws {@link ColdReadException}. */
+    static void withoutWaiting(Runnable task) {
+        ScopedValue.where(MUST_NOT_WAIT, true).run(task);
+    }
+
+    /** The first so many segments that end at the height or later. */
+    List<SegmentName> namesFrom(int partition, long height, int limit) throws IOException {
+        return namesAfter(partition, SegmentName.justBefore(height), limit);
+    }
+
+    /** Other objects in the folder are passed over, as long as they do not fill a listing. */
+    List<SegmentName> namesAfter(int partition, String text, int limit) throws IOException {
+        String folder = folderOf(partition);
+        var names = new ArrayList<SegmentName>();
+        String after = folder + text;
+        for (int others = 0; others < KEYS_PER_LISTING; ) {
+            String from = after;
+            int asked = Math.min(KEYS_PER_LISTING, limit - names.size() + others);
+            List<String> keys = request(() -> objects.list(folder, from, asked));
+            for (String key : keys) {
+                boolean isInOrder = key.startsWith(folder) && key.compareTo(after) > 0;
+                Optional<SegmentName> name =
+                        isInOrder ? SegmentName.parse(partition, key.substring(folder.length())) : Optional.empty();
+                name.ifPresent(names::add);
+                others += name.isEmpty() ? 1 : 0;
+                after = isInOrder ? key : after;
+            }
+            if (keys.size() < asked || names.size() >= limit) {
+                return List.copyOf(names.subList(0, Math.min(limit, names.size())));
+            }
+        }
+        throw failed(new IOException(folder + " in the " + objects + " is full of objects that are not this node's"));
+    }
+
+    SegmentName put(SegmentDraft draft) throws IOException {
+        SegmentDraft.Sealed segment = draft.seal(seal, this::keyOf);
+        store(keyOf(segment.name()), segment.bytes());
+        return segment.name();
+    }
+
+    /** This and the next throw {@link MalformedException} if the object is missing or cut short. */
+    SegmentDirectory directoryOf(SegmentName name) throws IOException {
+        return seal.open(keyOf(name), part(name, 0, name.directoryBytes()), SegmentDirectory::read);
+    }
+
+    /** They are unchecked, until the directory has vouched for them. */
+    byte[] blockBytes(SegmentName name, int position, int length) throws IOException {
+        return part(name, name.directoryBytes() + position, length);
+    }
+
+    private byte[] part(SegmentName name, int from, int length) throws IOException {
+        byte[] bytes = get(keyOf(name), from, length).orElseThrow(() -> new MalformedException("it is missing"));
+        MalformedException.require(bytes.length == length, "it is cut short");
+        return bytes;
+    }
+
+    void delete(SegmentName name) throws IOException {
+        delete(keyOf(name));
+    }
+
+    private void delete(String key) throws IOException {
+        var _ = request(() -> {
+            objects.delete(key);
+            return key;
+        });
+    }
+
+    void putResumePoint(ResumePoint point) throws IOException {
+        String key = resumeKeyOf(point.partition());
+        store(key, seal.close(key, point.encode()));
+    }
+
+    /** Empty if there is no good one. */
+    Optional<ResumePoint> resumePoint(int partition) throws IOException {
+        String key = resumeKeyOf(partition);
+        try {
+            return get(key, 0, MAX_RESUME_POINT_BYTES).map(bytes -> seal.open(key, bytes, ResumePoint::read));
+        } catch (MalformedException e) {
+            counters.onFault(partition, "the resume point is of no use, because " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    void deleteResumePoint(int partition) throws IOException {
+        delete(resumeKeyOf(partition));
+    }
+
+    /** The stamp names the key that seals, so that a node with another key stops short of taking every object for damaged. */
+    private void store(String key, byte[] bytes) throws IOException {
+        var _ = request(() -> {
+            if (!isStamped) {
+                objects.put(stampFolder() + seal.fingerprints().getFirst(), new byte[1]);
+                isStamped = true;
+            }
+            objects.put(key, bytes);
+            return key;
+        });
+        counters.uploadedBytes.add(bytes.length);
+    }
+
+    /** For a store that may have lost it. */
+    void stampAgain() {
+        isStamped = false;
+    }
+
+    private Optional<byte[]> get(String key, int from, int length) throws IOException {
+        Optional<byte[]> bytes = request(() -> objects.get(key, from, length));
+        bytes.ifPresent(found -> counters.fetchedBytes.add(found.length));
+        return bytes;
+    }
+
+    void probe() throws IOException {
+        requireKnownSeal();
+        String folder = prefix + "probe/";
+        String key = folder + "probe";
+        byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+        objects.put(key, bytes);
+        boolean isRight = Arrays.equals(objects.get(key, 2, 5).orElse(null), Arrays.copyOfRange(bytes, 2, 7))
+                && objects.list(folder, folder, 1).equals(List.of(key));
+        objects.delete(key);
+        if (!isRight || objects.get(key, 0, 1).isPresent()) {
+            throw new IOException("The " + objects + " does not show what has just been written or deleted");
+        }
+    }
+
+    private <T> T request(Request<T> request) throws IOException {
+        if (MUST_NOT_WAIT.isBound()) {
+            throw new ColdReadException();
+        } else if (isClosed) {
+            throw new IOException("The node is stopping");
+        }
+        try {
+            requireKnownSeal();
+            return request.make();
+        } catch (IOException e) {
+            throw failed(e);
+        }
+    }
+
+    IOException failed(IOException failure) {
+        if (!isClosed) {
+            counters.onFailure(failure);
+        }
+        return failure;
+    }
+
+    private void requireKnownSeal() throws IOException {
+        if (!isSealKnown) {
+            List<String> stamps = objects.list(stampFolder(), stampFolder(), KEYS_PER_LISTING);
+            if (!stamps.isEmpty()
+                    && seal.fingerprints().stream().noneMatch(own -> stamps.contains(stampFolder() + own))) {
+                throw new IOException("The " + objects
+                        + " was sealed with another key than \"cold.seal\" names. Put that key back. If it"
+                        + " is lost, delete " + prefix + " there, and the node refills it from other members");
+            }
+            isSealKnown = true;
+        }
+    }
+
+    /** From now on every request fails at once. */
+    void close() {
+        isClosed = true;
+    }
+
+    private String folderOf(int partition) {
+        return prefix + HexFormat.of().toHexDigits(partition) + "/";
+    }
+
+    private String keyOf(SegmentName name) {
+        return folderOf(name.partition()) + name.text();
+    }
+
+    private String resumeKeyOf(int partition) {
+        return folderOf(partition) + "resume";
+    }
+
+    private String stampFolder() {
+        return prefix + "seals/";
+    }
+}

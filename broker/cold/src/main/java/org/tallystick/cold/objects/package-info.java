@@ -1,0 +1,2 @@
+/** Object stores: a bucket of an S3-compatible server, or a folder. */
+package org.tallystick.cold.objects;

@@ -1,0 +1,2 @@
+/** The bytes and names of cold history's objects. */
+package org.tallystick.cold.segment;

@@ -1,0 +1,54 @@
+package org.tallystick.node.assembly;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import org.tallystick.cold.ColdCounters;
+import org.tallystick.cold.ColdHistory;
+import org.tallystick.node.work.ReplicaQueue;
+import org.tallystick.node.work.Worker;
+
+/**
+ * A node's cold history, and the only threads that wait for its object store.
+ *
+ * @param upkeep has {@link ColdHistory#CHORES} threads
+ */
+public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
+    /** Reading costs money there, so its scrub is so much slower than the disk's. */
+    private static final int SCRUB_SLOWDOWN = 4;
+
+    void start(Platform platform, BooleanSupplier isCatchingUp, MeterRegistry meters) {
+        ColdCounters counters = history.counters();
+        Map.of(
+                        "uploaded-bytes", counters.uploadedBytes,
+                        "fetched-bytes", counters.fetchedBytes,
+                        "released-bytes", counters.releasedBytes,
+                        "expired-segments", counters.expiredSegments,
+                        "failures", counters.failures,
+                        "faults", counters.faults,
+                        "audit-rounds", counters.auditRounds,
+                        "scrub-rounds", counters.scrubRounds)
+                .forEach((name, count) -> FunctionCounter.builder("cold." + name, count, LongAdder::sum)
+                        .register(meters));
+        Gauge.builder("cold.overdue-seconds", () -> history.overdueMillis(platform.nowMicros() / 1000) / 1000)
+                .register(meters);
+        history.chores(() -> platform.scrubRate().bytesPerSecond() / SCRUB_SLOWDOWN, isCatchingUp)
+                .forEach(chore -> runAfter(history.firstRestMillis(), chore, platform));
+    }
+
+    private void runAfter(long restMillis, ColdHistory.Chore chore, Platform platform) {
+        upkeep.after(
+                1000 * restMillis,
+                () -> runAfter(chore.step(platform.nowMicros() / 1000, platform.dateMillis()), chore, platform));
+    }
+
+    void findResumePoint(int partition, ReplicaQueue inbox) {
+        reads.execute(() -> history.findResumePoint(
+                partition,
+                point -> inbox.add(replica -> replica.onResumePoint(partition, point)),
+                () -> inbox.add(replica -> replica.onResumePointUnknown(partition))));
+    }
+}

@@ -1,0 +1,136 @@
+package org.tallystick.storage.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.TrimState;
+import org.tallystick.storage.state.LogBranch;
+import org.tallystick.storage.state.LogSize;
+import org.tallystick.storage.state.StoreState;
+
+/**
+ * What cold history needs to know of the store, and its one way to let blocks leave the disk. Thread-safe.
+ *
+ * <p>None of this is stored. After a restart nothing is released, and whatever is still on the disk is read back again before it goes.
+ */
+public final class LocalLog implements TrimState {
+    private final BlockLocator blocks;
+    private final StoreState storeState;
+    private final Map<Integer, HeightSet> released = new ConcurrentHashMap<>();
+    private final Set<Integer> recalled = ConcurrentHashMap.newKeySet();
+    private final AtomicLong releases = new AtomicLong();
+
+    public LocalLog(BlockLocator blocks) {
+        this.blocks = blocks;
+        this.storeState = blocks.storeState;
+    }
+
+    /** Call it before the first read. */
+    public void readOnFrom(ColdTier cold) {
+        blocks.cold = cold;
+    }
+
+    public List<Integer> partitions() {
+        return storeState.partitions();
+    }
+
+    public LogSize size(int partition) {
+        return storeState.size(partition);
+    }
+
+    public LogBranch branch(int partition) {
+        return storeState.branch(partition);
+    }
+
+    /** See {@link StoreState#atNextCheckpoint}. */
+    public void atNextCheckpoint(int partition, Consumer<ResumePoint> take) {
+        storeState.atNextCheckpoint(partition, take);
+    }
+
+    /** The state just after a height below the head. Empty if the next batch is trimmed. */
+    public Optional<BlockStart> stateAfter(int partition, long height) {
+        try {
+            return Optional.of(blocks.stateAfter(partition, height));
+        } catch (BlockLocator.TrimmedException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** The lowest height above this one and the trim point that is on the disk. It is above the head if there is none. */
+    public long nextOnDisk(int partition, long afterHeight) {
+        return blocks.nextOnDisk(partition, afterHeight);
+    }
+
+    /** The same, among those that are not released. */
+    public long nextUnreleased(int partition, long afterHeight) {
+        HeightSet safe = releasedIn(partition);
+        long next = nextOnDisk(partition, afterHeight);
+        for (long end = safe.endOfRunAfter(next - 1); end >= next; end = safe.endOfRunAfter(next - 1)) {
+            next = nextOnDisk(partition, end);
+        }
+        return next;
+    }
+
+    /** Lets these batches leave the disk. The caller has just read them back from cold history, and verified them (P1). */
+    public void release(int partition, long afterHeight, long lastHeight) {
+        HeightSet safe = releasedIn(partition);
+        safe.add(afterHeight, lastHeight);
+        safe.remove(0, startHeight(partition));
+        releases.incrementAndGet();
+    }
+
+    /** Cold history has lost these batches, so any copy on the disk stays until it is released again. */
+    public void recall(int partition, long afterHeight, long lastHeight) {
+        if (blocks.cold != null) {
+            releasedIn(partition).remove(afterHeight, lastHeight);
+            recalled.add(partition);
+        }
+    }
+
+    /** True once after each {@link #recall}. */
+    public boolean takeRecall(int partition) {
+        return recalled.remove(partition);
+    }
+
+    private HeightSet releasedIn(int partition) {
+        return released.computeIfAbsent(partition, _ -> new HeightSet());
+    }
+
+    /** The latest checkpoint and all that follows it stay, so that no proof of a log's start or end waits for the object store. */
+    @Override
+    public boolean isNeeded(int partition, long firstHeight, long lastHeight) {
+        long start = startHeight(partition);
+        HeightSet safe = released.get(partition);
+        return lastHeight > start
+                && (safe == null
+                        || lastHeight >= storeState.checkpointHeight(partition)
+                        || safe.endOfRunAfter(Math.max(start, firstHeight - 1)) < lastHeight);
+    }
+
+    @Override
+    public long coolingMillis() {
+        ColdTier cold = blocks.cold;
+        return cold == null ? 0 : cold.coolingMillis();
+    }
+
+    @Override
+    public long startHeight(int partition) {
+        return storeState.startHeight(partition);
+    }
+
+    @Override
+    public long trimmedBytes() {
+        return storeState.trimmedBytes() + releases.get();
+    }
+
+    @Override
+    public long newestMillis() {
+        return storeState.newestMillis();
+    }
+}

@@ -1,0 +1,130 @@
+package org.tallystick.simulator.machine;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.tallystick.cold.ColdSettings;
+import org.tallystick.cold.ColdStore;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.segment.Seal;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/** One machine's object store. It outlives the machine's disk. */
+public final class SimulatedBucket implements ObjectStore {
+    /** How it answers. */
+    public enum State {
+        SOUND,
+        DOWN,
+        /** It takes no more, and serves what it has. */
+        FULL,
+        /** It acknowledges each upload, and keeps it altered or not at all. */
+        SPOILING
+    }
+
+    private final World world;
+    private final ColdSettings settings;
+    private TreeMap<String, byte[]> objects = new TreeMap<>();
+    private State state = State.SOUND;
+    private boolean hasBeenDown;
+    private boolean hasSpoilt;
+
+    SimulatedBucket(World world, ColdSettings settings) {
+        this.world = world;
+        this.settings = settings;
+    }
+
+    ColdStore open() {
+        return new ColdStore(this, new Seal(List.of(new byte[Seal.KEY_BYTES])), settings);
+    }
+
+    public void setState(State state) {
+        this.state = state;
+        hasBeenDown |= state == State.DOWN;
+    }
+
+    boolean hasBeenDown() {
+        return hasBeenDown;
+    }
+
+    long sizeBytes() {
+        return objects.values().stream().mapToLong(bytes -> bytes.length).sum();
+    }
+
+    boolean hasSpoilt() {
+        return hasSpoilt;
+    }
+
+    /** Returns what takes it back to this moment. */
+    public Runnable backUp() {
+        var copy = new TreeMap<>(objects);
+        return () -> objects = new TreeMap<>(copy);
+    }
+
+    /** Loses, cuts or alters about this share of its objects. */
+    public void spoil(double share) {
+        world.dice().someOf(List.copyOf(objects.keySet()), share).forEach(this::spoil);
+    }
+
+    private void spoil(String key) {
+        byte[] bytes = Objects.requireNonNull(objects.remove(key)).clone();
+        if (bytes.length > 0 && world.dice().chance(0.6)) {
+            int at = world.dice().nextInt(bytes.length);
+            bytes[at] ^= (byte) (1 << world.dice().nextInt(Byte.SIZE));
+            objects.put(key, world.dice().chance(0.8) ? bytes : Arrays.copyOf(bytes, at));
+        }
+    }
+
+    public List<SegmentName> segments() {
+        return objects.keySet().stream()
+                .map(key -> key.split("/", -1))
+                .filter(path -> path[2].matches("\\p{XDigit}{8}"))
+                .flatMap(path -> SegmentName.parse(HexFormat.fromHexDigits(path[2]), path[3]).stream())
+                .toList();
+    }
+
+    @Override
+    public void put(String key, byte[] bytes) throws IOException {
+        refuseIf(state == State.DOWN || state == State.FULL);
+        objects.put(key, bytes);
+        if (state == State.SPOILING) {
+            hasSpoilt = true;
+            spoil(key);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, int from, int length) throws IOException {
+        refuseIf(state == State.DOWN);
+        return Optional.ofNullable(objects.get(key))
+                .map(bytes ->
+                        Arrays.copyOfRange(bytes, Math.min(from, bytes.length), Math.min(from + length, bytes.length)));
+    }
+
+    @Override
+    public List<String> list(String folder, String after, int limit) throws IOException {
+        refuseIf(state == State.DOWN);
+        return objects.tailMap(after, false).keySet().stream()
+                .takeWhile(key -> key.startsWith(folder))
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        refuseIf(state == State.DOWN);
+        objects.remove(key);
+        world.coverage().count(Milestone.COLD_SEGMENT_EXPIRED);
+    }
+
+    private void refuseIf(boolean refuses) throws IOException {
+        if (refuses) {
+            throw new IOException("The store is " + state);
+        }
+    }
+}
