@@ -393,6 +393,51 @@ tests:
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickDiskDamaged, exp_alerts: []}
 
+  - name: TallystickColdStoreFailing fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_cold_failures_total{member="a",group="0"}', values: 0+5x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickColdStoreFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The object store of a fails, or is too slow.", runbook: "docs/guides/operations.md#tallystickcoldstorefailing"}
+  - name: TallystickColdStoreFailing fires on tallystick_cold_overdue_seconds
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_cold_overdue_seconds{member="a",group="0"}', values: 0+60x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickColdStoreFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The object store of a fails, or is too slow.", runbook: "docs/guides/operations.md#tallystickcoldstorefailing"}
+  - name: TallystickColdStoreFailing stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_cold_failures_total{member="a",group="0"}', values: 0x40 1x19}
+      - {series: 'tallystick_cold_overdue_seconds{member="a",group="0"}', values: 20x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickColdStoreFailing, exp_alerts: []}
+
+  - name: TallystickColdStoreDamaged fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_cold_faults_total{member="a",group="0"}', values: 0x30 1x29}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickColdStoreDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The object store of a has lost or altered history.", runbook: "docs/guides/operations.md#tallystickcoldstoredamaged"}
+  - name: TallystickColdStoreDamaged stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_cold_faults_total{member="a",group="0"}', values: 4x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickColdStoreDamaged, exp_alerts: []}
+
   - name: TallystickOverloaded fires
     interval: 1m
     input_series:

@@ -144,6 +144,21 @@ groups:
           summary: "The node of {{ $labels.member }} has found damage on its disk."
           runbook: docs/guides/operations.md#tallystickdiskdamaged
 
+      - alert: TallystickColdStoreFailing
+        expr: increase(tallystick_cold_failures_total[5m]) > 0 or tallystick_cold_overdue_seconds > 900
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The object store of {{ $labels.member }} fails, or is too slow."
+          runbook: docs/guides/operations.md#tallystickcoldstorefailing
+
+      - alert: TallystickColdStoreDamaged
+        expr: increase(tallystick_cold_faults_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The object store of {{ $labels.member }} has lost or altered history."
+          runbook: docs/guides/operations.md#tallystickcoldstoredamaged
+
       - alert: TallystickOverloaded
         expr: >-
           rate(tallystick_clients_slices_held_total[5m]) > rate(tallystick_clients_slices_taken_total[5m]) / 2

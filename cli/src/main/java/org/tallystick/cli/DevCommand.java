@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -99,8 +98,7 @@ final class DevCommand implements Callable<Integer> {
             }
             ExchangeFolder folder = openOrFound();
             if (goesCold) {
-                LocalColdStores.addTo(
-                        folder, new TreeMap<>(Map.of("keepSeconds", 60, "uploadSeconds", 10, "auditSeconds", 60)));
+                LocalColdStores.addTo(folder, Map.of("keepSeconds", 60, "uploadSeconds", 10, "auditSeconds", 60));
             }
             var exchange = new LocalExchange(folder, LaunchOptions.standard());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(exchange)));

@@ -16,6 +16,9 @@ final class ColdAudit {
     /** The next round finds any others. */
     private static final int MAX_GAPS = 64;
 
+    /** A refill can take days, and rounds must not follow each other without a rest meanwhile. */
+    private static final int PARTS_BETWEEN_ROUNDS = 12;
+
     private final ColdParts parts;
     private final Function<Integer, SegmentUploader> uploaders;
     private final Queue<Integer> left = new ArrayDeque<>();
@@ -35,6 +38,7 @@ final class ColdAudit {
         boolean isWhole = left.isEmpty() || audit(left.remove());
         if (left.isEmpty()) {
             parts.counters().auditRounds.increment();
+            return Math.max(pauseMillis, parts.settings().auditMillis() / PARTS_BETWEEN_ROUNDS);
         }
         return isWhole ? pauseMillis : 0;
     }

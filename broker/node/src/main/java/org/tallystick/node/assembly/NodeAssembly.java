@@ -177,6 +177,8 @@ public final class NodeAssembly {
         scrubber.start();
         if (cold != null) {
             cold.start(platform, () -> !isCurrent, meters);
+        } else {
+            ColdWork.showNoTrouble(meters);
         }
     }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
+import java.util.TreeMap;
 import org.tallystick.config.JsonFile;
 import org.tallystick.node.ColdConfig;
 
@@ -27,7 +28,12 @@ public final class LocalColdStores {
             ObjectNode config = JsonFile.readUnchecked(file, "node configuration");
             if (!config.has("cold")) {
                 ObjectNode cold = config.putObject("cold").put("seal", SEAL);
-                settings.forEach(cold::putPOJO);
+                new TreeMap<>(settings).forEach((name, value) -> {
+                    String text = value.toString();
+                    cold.set(
+                            name,
+                            text.matches("[0-9]{1,9}") ? cold.numberNode(Integer.parseInt(text)) : cold.textNode(text));
+                });
                 if (!cold.has("endpoint")) {
                     Files.createDirectories(
                             file.resolveSibling(FOLDER),

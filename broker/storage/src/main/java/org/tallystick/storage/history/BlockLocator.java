@@ -1,6 +1,7 @@
 package org.tallystick.storage.history;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -80,8 +81,9 @@ public final class BlockLocator {
                         ? problem
                         : new IOException("neither the disk nor cold history has a good copy");
             } catch (IOException e) {
-                if (failed == null) {
-                    // An outage is no loss. To fetch all that readers ask for meanwhile would fill the disk.
+                // An outage is no loss, and to fetch all that readers ask for meanwhile would fill the disk. After a
+                // crash the index may still name a file that has gone.
+                if (failed == null || problem instanceof NoSuchFileException) {
                     throw new DamagedHistoryException(
                             "Partition " + partition + ": the batch at height " + height
                                     + " is not on the disk, and cold history cannot be read (" + e.getMessage()

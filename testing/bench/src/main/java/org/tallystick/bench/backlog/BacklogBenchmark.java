@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 import org.tallystick.bench.workload.Workload;
@@ -34,6 +36,7 @@ public final class BacklogBenchmark {
             int partitions,
             double payloadMb,
             double writeSeconds,
+            BacklogCooling.@Nullable Cost cooling,
             double diskMb,
             double restartSeconds,
             Footprint nodeAfterRestart,
@@ -48,7 +51,8 @@ public final class BacklogBenchmark {
 
     private BacklogBenchmark() {}
 
-    public static Result run(Path folder, int partitions, double gigabytes, Reader reader)
+    public static Result run(
+            Path folder, int partitions, double gigabytes, Map<String, String> coldSettings, Reader reader)
             throws IOException, InterruptedException {
         long messages = (long) Math.ceil(gigabytes * (1 << 30) / BacklogWriter.MESSAGE_BYTES);
         ExchangeFolder exchange = Founding.onLoopback(folder, Workload.MEMBERS);
@@ -57,6 +61,9 @@ public final class BacklogBenchmark {
         long began = System.nanoTime();
         BacklogWriter.write(exchange, partitions, messages);
         double writeSeconds = (System.nanoTime() - began) / 1e9;
+        BacklogCooling.Cost cooling = coldSettings.isEmpty()
+                ? null
+                : BacklogCooling.run(exchange, coldSettings, messages * BacklogWriter.MESSAGE_BYTES);
         double diskMb = MachineSize.diskUsageMb(data);
         double diskSpeed = MachineCeilings.diskMbPerSecond(data);
         double hashSpeed = MachineCeilings.sha256MbPerSecond();
@@ -85,6 +92,7 @@ public final class BacklogBenchmark {
                     partitions,
                     (double) messages * BacklogWriter.MESSAGE_BYTES / Limits.MIB,
                     writeSeconds,
+                    cooling,
                     diskMb,
                     restartSeconds,
                     afterRestart,

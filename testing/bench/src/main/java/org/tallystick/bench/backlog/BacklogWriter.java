@@ -18,6 +18,7 @@ import org.tallystick.client.model.Content;
 import org.tallystick.config.KeyFile;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
+import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Accumulator;
@@ -32,6 +33,7 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -115,6 +117,23 @@ final class BacklogWriter {
                             Thread.ofPlatform()::start))
                     .toList()
                     .forEach(CompletableFuture::join);
+        }
+    }
+
+    /** Ends each partition with a checkpoint, since what follows the last one stays on the disk. */
+    static void checkpoint(ExchangeFolder exchange) {
+        try (Store store =
+                DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), System.err::println)) {
+            var writer = new BacklogWriter(exchange, store, 0);
+            for (RecoveredPartition log : store.recovered().partitions()) {
+                ChainHead head = log.certified();
+                if (head != null && log.summary() != null && log.partition() != Catalog.GOVERNANCE_PARTITION) {
+                    Checkpoint last = log.summary()
+                            .checkpointAt(head.timeMillis(), head, log.sequences(), Retention.DEFAULT, RowRemoval.NONE);
+                    writer.certify(List.of(List.of(
+                            Batch.checkpointAfter(head, 0, 0, head.timeMillis(), head.governanceHeight(), last))));
+                }
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.bench.folder;
 
 import java.util.List;
+import java.util.Map;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.bench.workload.WorkloadParser;
 
@@ -8,6 +9,7 @@ import org.tallystick.bench.workload.WorkloadParser;
  * All that was asked of a run.
  *
  * @param yaml the text of the workload file
+ * @param cold the settings of every node's cold history, or empty for none
  * @param cohorts in the order in which their load processes are numbered
  * @param hosts where each member runs, or empty if everything runs on one machine
  */
@@ -20,6 +22,7 @@ public record Plan(
         int groups,
         boolean shareVerification,
         boolean encrypted,
+        Map<String, String> cold,
         List<Cohort> cohorts,
         List<String> hosts,
         List<Integer> readBackFrom) {

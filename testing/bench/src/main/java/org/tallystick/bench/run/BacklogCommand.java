@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.backlog.BacklogBenchmark;
@@ -30,6 +32,13 @@ final class BacklogCommand implements Callable<Integer> {
     @Option(names = "--out", paramLabel = "DIR", description = "For backlog.json. The data is kept there meanwhile.")
     private @Nullable Path out;
 
+    @Option(
+            names = "--cold",
+            paramLabel = "SETTING=VALUE",
+            split = ",",
+            description = "First move it all to cold history, such as with keepSeconds=1,uploadSeconds=1.")
+    private Map<String, String> cold = new TreeMap<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (out == null || !(gigabytes > 0) || partitions < 1) {
@@ -44,6 +53,7 @@ final class BacklogCommand implements Callable<Integer> {
                     workspace.folder().exchange(),
                     partitions,
                     gigabytes,
+                    cold,
                     (name, messages) -> readApart(workspace, name, messages));
             Json.write(out.resolve("backlog.json"), result);
             System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result));

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.Plan;
 import org.tallystick.bench.machine.MachineSize;
@@ -44,6 +46,16 @@ final class PlanOptions {
     @Option(names = "--encrypted", description = "Encrypt every topic, with all members as its readers.")
     private boolean encrypted;
 
+    // It gains nothing but a measurement, and is off because a run is too short for history to go cold by the usual
+    // settings. See
+    // journal/cold-history.md.
+    @Option(
+            names = "--cold",
+            paramLabel = "SETTING=VALUE",
+            split = ",",
+            description = "Give the nodes cold history, such as keepSeconds=5,uploadSeconds=20.")
+    private Map<String, String> cold = new TreeMap<>();
+
     @Option(names = "--load-processes", paramLabel = "N", description = "By default, as many as files and rates need.")
     private @Nullable Integer loadProcesses;
 
@@ -70,6 +82,9 @@ final class PlanOptions {
         if (encrypted && !target.equals("tallystick")) {
             throw new IllegalArgumentException("Only the tallystick target has encrypted topics.");
         }
+        if (!cold.isEmpty() && !target.equals("tallystick")) {
+            throw new IllegalArgumentException("Only the tallystick target has cold history.");
+        }
         long files = Math.max(100, MachineSize.openFileLimit() - SPARE_FILES);
         var cohorts = new Cohorts(
                 new RunLayout(workload),
@@ -85,6 +100,7 @@ final class PlanOptions {
                 groups,
                 shareVerification,
                 encrypted,
+                cold,
                 cohorts.choose(loadProcesses),
                 hosts,
                 skipReadBack ? List.of() : Targets.named(target).membersToReadBack(workload));

@@ -27,6 +27,8 @@ import org.tallystick.bench.report.RunReport;
 import org.tallystick.bench.report.TextSummary;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.LocalColdStores;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,6 +89,9 @@ abstract class RunSteps {
         Json.write(folder.planFile(), plan);
         Files.createDirectories(folder.exchange());
         Targets.named(plan.target()).prepare(folder.exchange(), plan.workload(), plan.groups(), plan.hosts());
+        if (!plan.cold().isEmpty()) {
+            LocalColdStores.addTo(ExchangeFolder.open(folder.exchange()), plan.cold());
+        }
     }
 
     @Command(name = "nodes", description = "Runs members on this machine, with their faults, until it is stopped.")

@@ -13,7 +13,6 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.Signature;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Authorship;
@@ -34,11 +33,11 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
-import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -46,8 +45,8 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
 
-/** One partition of an exchange of four, with real certificates, in a real store. */
-final class CertifiedLog implements ColdLog.Trust, AutoCloseable {
+/** One partition of an exchange of four, with real certificates, in the store of a peer that keeps all of it. */
+final class PeersLog implements AutoCloseable {
     static final int PARTITION = 1;
     private static final int PUBLISHERS = 86;
 
@@ -55,7 +54,8 @@ final class CertifiedLog implements ColdLog.Trust, AutoCloseable {
     final ChainHead genesis;
     final List<Batch> batches = new ArrayList<>();
     long clockMillis = 1_800_000_000_000L;
-    RecoveryBases recovery = RecoveryBases.NONE;
+    final List<List<JournalRecord>> flushes = new ArrayList<>();
+    long view;
 
     private final Random random = new Random(1);
     private final List<PrivateKeys> nodeKeys =
@@ -66,7 +66,7 @@ final class CertifiedLog implements ColdLog.Trust, AutoCloseable {
     private final Roster roster;
     private final LogSummary summary;
 
-    CertifiedLog(Path folder) {
+    PeersLog(Path folder) {
         var address = new Address("localhost", 1);
         roster = Roster.founding(
                 "harbour",
@@ -129,11 +129,23 @@ final class CertifiedLog implements ColdLog.Trust, AutoCloseable {
         var records = new ArrayList<JournalRecord>();
         range.forEach(batch -> records.add(new JournalRecord.Held(batch)));
         records.add(new JournalRecord.Adopted(certificateOf(range.getLast(), 3)));
+        append(records);
+    }
+
+    private void append(List<JournalRecord> records) {
+        flushes.add(records);
         store.appendAndSync(records);
     }
 
+    /** It keeps the log as it is now. */
+    void recover() {
+        var bases = new RecoveryBases(1, List.of(RecoveryBases.Base.of(Leaf.of(view, batches.getLast()))));
+        append(List.of(new JournalRecord.RecoveryStatus(0, 0, bases)));
+        view = LeaderSchedule.firstViewOf(1, 4);
+    }
+
     QuorumProof certificateOf(Batch batch, int signers) {
-        var bundle = new Bundle(List.of(Leaf.of(0, batch)));
+        var bundle = new Bundle(List.of(Leaf.of(view, batch)));
         List<Statement> attest = List.of(new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL));
         List<SignedVote> votes = IntStream.range(0, signers)
                 .mapToObj(member ->
@@ -149,14 +161,8 @@ final class CertifiedLog implements ColdLog.Trust, AutoCloseable {
         return new Signature(bytes);
     }
 
-    @Override
-    public Verifier verifier() {
-        return new Verifier(roster, new SignatureCache(1024));
-    }
-
-    @Override
-    public RecoveryBases recovery() {
-        return recovery;
+    Seat seat() {
+        return new Seat(roster, 0, 0);
     }
 
     @Override

@@ -1,0 +1,191 @@
+package org.tallystick.cold;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tallystick.cold.PeersLog.PARTITION;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.cold.objects.FolderObjects;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.segment.Seal;
+import org.tallystick.cold.segment.SegmentDirectory;
+import org.tallystick.cold.segment.SegmentDraft;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.consensus.durable.ColdReadException;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+
+class ColdFolderTest extends ColdHistoryContract {
+    @Override
+    ObjectStore emptyStore(Path scratch) throws IOException {
+        return new FolderObjects(Files.createDirectory(scratch.resolve("cold")));
+    }
+
+    @Test
+    void aFolderThatIsNotThereIsNoEmptyStore() {
+        var unmounted = new FolderObjects(folder.resolve("missing"));
+
+        assertThatThrownBy(() -> unmounted.put("a/b", new byte[1])).hasMessageContaining("mounted");
+        assertThatThrownBy(() -> unmounted.list("a/", "a/", 1)).hasMessageContaining("mounted");
+    }
+
+    @Test
+    void aSegmentThatIsNotFullWaitsAndATinyOneWaitsLonger() {
+        log.publish(1, 10);
+        node.follow();
+        node.pass(UPLOAD_MILLIS);
+        assertThat(objects.segments()).isEmpty();
+        node.pass(150 * UPLOAD_MILLIS);
+        assertThat(objects.segments()).hasSize(1);
+
+        log.publish(20, 1000);
+        node.follow();
+
+        node.pass(1000);
+        assertThat(objects.segments()).hasSize(1);
+        node.pass(UPLOAD_MILLIS);
+        assertThat(objects.segments()).hasSize(2);
+    }
+
+    @Test
+    void aThreadThatMustNotWaitReadsTheDiskAndIsToldOfTheRest() {
+        grow(3, Retention.DEFAULT);
+        goCold();
+
+        ColdHistory.withoutWaiting(() -> {
+            assertThat(node.store.read(PARTITION, log.head().height() - 1, 1)).isPresent();
+            assertThatThrownBy(() -> node.store.read(PARTITION, 0, 1)).isInstanceOf(ColdReadException.class);
+        });
+
+        assertThat(node.store.damage()).isEmpty();
+    }
+
+    @Test
+    void anotherSealChangesNothingAndIsNamedAndAFormerOneStillOpens() throws IOException {
+        grow(3, Retention.DEFAULT);
+        goCold();
+        byte[] next = new byte[Seal.KEY_BYTES];
+        next[0] = 1;
+        List<String> keys = List.copyOf(objects.keys);
+
+        restartOn("data", new Seal(List.of(next)));
+        node.pass(KEEP_MILLIS);
+
+        assertThatThrownBy(() -> node.store.read(PARTITION, 0, 1)).hasMessageContaining("sealed with another key");
+        assertThat(node.store.damage()).isEmpty();
+        assertThat(objects.keys).containsExactlyElementsOf(keys);
+        restartOn("data", new Seal(List.of(next, new byte[Seal.KEY_BYTES])));
+        grow(2, Retention.DEFAULT);
+        goCold();
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
+    void withoutItsColdHistoryARebuiltNodeFetchesAllOfItBackToTheDisk() throws IOException {
+        grow(4, new Retention(Retention.UNLIMITED, 1_500_000));
+        rebuild();
+        node.close();
+
+        node = new ColdNode(folder.resolve("empty"), log, null, ColdNode.SEAL);
+        node.store.scrub(Limits.MIB);
+        node.repair();
+
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
+    void aBranchThatARecoveryGaveUpIsNeverServedThoughThisNodeSealedIt() throws IOException {
+        log.publish(300, 1000);
+        grow(3, Retention.DEFAULT);
+        log.close();
+        log = new PeersLog(folder.resolve("recovered"));
+        log.publish(300, 1000);
+        log.recover();
+        log.publish(1500, 999);
+        restartOn("rebuilt", ColdNode.SEAL);
+        ResumePoint lost = Objects.requireNonNull(node.resumePoint());
+        assertThat(lost.isProvenBy(log.batches.get((int) lost.head().height()))).isFalse();
+        grow(2, Retention.DEFAULT);
+        goCold();
+        assertThatAllIsAnsweredAsByThePeer();
+
+        for (String key : objects.segments()) {
+            if (FaultyObjects.nameOf(key).orElseThrow().recovery() == 1) {
+                objects.delete(key);
+            }
+        }
+
+        assertThat(node.store.read(PARTITION, 0, 1)).isPresent();
+        assertThatThrownBy(() -> node.store.read(PARTITION, 500, 1)).isInstanceOf(DamagedHistoryException.class);
+        IntStream.range(0, 3).forEach(_ -> node.pass(UPLOAD_MILLIS));
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
+    void aCheckpointProvesNoResumePointWithOtherSequenceNumbers() {
+        grow(2, Retention.DEFAULT);
+        ResumePoint point = Objects.requireNonNull(node.resumePoint());
+        Batch checkpoint = log.batches.get((int) point.head().height());
+
+        var lacksARow = new ResumePoint(
+                point.head(),
+                point.summary(),
+                point.sequences().stream().skip(1).toList(),
+                point.lastHeights());
+
+        assertThat(point.isProvenBy(checkpoint)).isTrue();
+        assertThat(lacksARow.isProvenBy(checkpoint)).isFalse();
+    }
+
+    @Test
+    void aKilobyteOfPayloadTakesLittleMore() {
+        log.publish(4000, 1024);
+
+        assertThat(wholeLogAsOneSegment().bytes().length / (4000 * 1024.0)).isBetween(1.0, 1.15);
+    }
+
+    @Test
+    void noFlippedBitGoesUnnoticed() {
+        log.publish(4, 5);
+        log.checkpoint(Retention.DEFAULT);
+        SegmentDraft.Sealed segment = wholeLogAsOneSegment();
+        open(segment.name(), segment.bytes());
+
+        for (int bit = 0; bit < segment.bytes().length * Byte.SIZE; bit++) {
+            byte[] flipped = segment.bytes().clone();
+            flipped[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+
+            assertThatThrownBy(() -> open(segment.name(), flipped), "bit %d", bit)
+                    .isInstanceOf(MalformedException.class);
+        }
+    }
+
+    private SegmentDraft.Sealed wholeLogAsOneSegment() {
+        SegmentDraft draft = new SegmentCutter(log.store, ColdSettings.DEFAULT)
+                .cut(PARTITION, 1, Long.MAX_VALUE)
+                .draft();
+        return Objects.requireNonNull(draft).seal(ColdNode.SEAL, SegmentName::text);
+    }
+
+    private static void open(SegmentName name, byte[] bytes) {
+        int from = name.directoryBytes();
+        SegmentDirectory directory =
+                ColdNode.SEAL.open(name.text(), Arrays.copyOf(bytes, from), SegmentDirectory::read);
+        for (SegmentDirectory.Entry block : directory.blocks()) {
+            var _ = directory.startOf(block, ByteBuffer.wrap(bytes, from + block.position(), block.startBytes()));
+            var _ = directory.bodyOf(block, ByteBuffer.wrap(bytes, from + block.bodyPosition(), block.bodyBytes()));
+        }
+    }
+}

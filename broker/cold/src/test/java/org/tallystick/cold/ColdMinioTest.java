@@ -1,0 +1,110 @@
+package org.tallystick.cold;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.objects.S3Objects;
+
+/** Against a real MinIO server, which it starts on loopback with its update checks off. */
+@Tag("slow")
+class ColdMinioTest extends ColdHistoryContract {
+    private static final String USER = "tallystick-test";
+    private static final String SECRET = "a secret for this test only";
+
+    private static Process server;
+    private static URI endpoint;
+    private static int buckets;
+
+    @BeforeAll
+    static void startServer(@TempDir Path folder) throws IOException, InterruptedException {
+        Process setup = new ProcessBuilder("../../tools/setup/minio")
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        String program = new String(setup.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+        assertThat(setup.waitFor()).isZero();
+        try (var free = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+            endpoint = URI.create("http://127.0.0.1:" + free.getLocalPort());
+        }
+        var command = new ProcessBuilder(
+                program,
+                "server",
+                "--quiet",
+                "--address",
+                endpoint.getAuthority(),
+                folder.resolve("data").toString());
+        command.environment().clear();
+        command.environment()
+                .putAll(Map.of(
+                        "HOME",
+                        folder.toString(),
+                        "MINIO_ROOT_USER",
+                        USER,
+                        "MINIO_ROOT_PASSWORD",
+                        SECRET,
+                        "MINIO_UPDATE",
+                        "off",
+                        "MINIO_CALLHOME_ENABLE",
+                        "off",
+                        "MINIO_BROWSER",
+                        "off"));
+        server = command.redirectErrorStream(true)
+                .redirectOutput(folder.resolve("log").toFile())
+                .start();
+        try (var client = new S3Objects(settings("first", SECRET))) {
+            for (int tries = 0; ; tries++) {
+                try {
+                    client.createBucket();
+                    return;
+                } catch (IOException notYet) {
+                    assertThat(server.isAlive() && tries < 100)
+                            .as(Files.readString(folder.resolve("log")))
+                            .isTrue();
+                    Thread.sleep(200);
+                }
+            }
+        }
+    }
+
+    @AfterAll
+    static void stopServer() throws InterruptedException {
+        server.destroyForcibly().waitFor();
+    }
+
+    private static S3Objects.Settings settings(String bucket, String secret) {
+        return new S3Objects.Settings(endpoint, "us-east-1", bucket, USER, secret);
+    }
+
+    @Override
+    ObjectStore emptyStore(Path scratch) throws IOException {
+        var store = new S3Objects(settings("bucket-" + buckets++, SECRET));
+        store.createBucket();
+        return store;
+    }
+
+    @Test
+    void aWrongSecretOrBucketIsAnErrorThatNamesTheStoreAndNoKey() {
+        for (var wrong : List.of(settings("first", "another secret"), settings("no-such-bucket", SECRET))) {
+            try (var store = new S3Objects(wrong)) {
+                assertThatThrownBy(() -> store.get("a/b", 0, 1))
+                        .isInstanceOf(IOException.class)
+                        .hasMessageContaining(wrong.bucket())
+                        .hasMessageNotContaining(wrong.secretKey());
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package org.tallystick.cold;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.ledger.log.Limits;
+
+/** An object store that a test can take down, or have alter what it is given. */
+final class FaultyObjects implements ObjectStore {
+    boolean isDown;
+    boolean spoilsUploads;
+    final TreeSet<String> keys = new TreeSet<>();
+    private final ObjectStore real;
+
+    FaultyObjects(ObjectStore real) {
+        this.real = real;
+    }
+
+    List<String> segments() {
+        return keys.stream().filter(key -> nameOf(key).isPresent()).toList();
+    }
+
+    static Optional<SegmentName> nameOf(String key) {
+        return SegmentName.parse(PeersLog.PARTITION, key.substring(key.lastIndexOf('/') + 1));
+    }
+
+    byte[] whole(String key) throws IOException {
+        return real.get(key, 0, 64 * Limits.MIB).orElseThrow();
+    }
+
+    @Override
+    public void put(String key, byte[] bytes) throws IOException {
+        byte[] kept = bytes.clone();
+        kept[kept.length / 2] ^= (byte) (spoilsUploads ? 1 : 0);
+        reached().put(key, kept);
+        keys.add(key);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, int from, int length) throws IOException {
+        return reached().get(key, from, length);
+    }
+
+    @Override
+    public List<String> list(String folder, String after, int limit) throws IOException {
+        return reached().list(folder, after, limit);
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        reached().delete(key);
+        keys.remove(key);
+    }
+
+    private ObjectStore reached() throws IOException {
+        if (isDown) {
+            throw new IOException("it is down");
+        }
+        return real;
+    }
+
+    @Override
+    public void close() {
+        real.close();
+    }
+}
