@@ -37,6 +37,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
 | [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Holds |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
+| [growing-a-topic](growing-a-topic.md) | A topic grows by a further placement, which every node announces to its clients. | Holds |
 | [ageing-in-strides](ageing-in-strides.md) | Records age only by the time that checkpoints witness, so a leap of the clocks trims nothing. | Holds |
 
 ## Leaders and progress

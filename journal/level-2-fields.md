@@ -29,7 +29,7 @@ Exports, evidence and anchored receipts are kept for long and made seldom, so th
 A Merkle root of the nodes would give the proof a fixed size, where 142 nodes take about 20 KB (calculated). It was not built: the roster file would still have to hold every node, each file would need a
 path for each signer, and receipts now leave such a proof out once another change follows it.
 
-**Others.** Level 2 also has [renewable publisher IDs and `AssignRows`](rows-without-a-vote.md), [an ID that all keys of an app share](positions-that-last.md),
+**Others.** Level 2 also has [further placements of a topic](growing-a-topic.md), [renewable publisher IDs and `AssignRows`](rows-without-a-vote.md), [an ID that all keys of an app share](positions-that-last.md),
 [ageing by checkpoints](ageing-in-strides.md), and [a recovery's signatures on disk and on the wire](proving-a-recovery.md).
 
 ## What is settled, and not built
@@ -38,5 +38,4 @@ path for each signer, and receipts now leave such a proof out once another chang
 |---|---|---|
 | A root of the catalog | A checkpoint whose first byte has its top bit set goes on with `topics u32, topicsRoot hash`. The leaves are the topics with their present terms, sorted by name, so that two neighbours prove an absence. | A client also takes added groups, rights, revocations, budgets and ended IDs from its replay. A proof of one topic alone would be a second way to know a topic, which recoveries could tell apart from the first. It also makes a checkpoint due after every change of a topic. |
 | The hash of a log's summary | In the same form of checkpoint, after `RowRemoval` | Only a node that starts from cold history would read it. |
-| Further placements of a topic | None is needed: `Placement.firstIndex` is there, and both verifiers accept one that is not 0. | It takes a new command, and clients that fix a key's partition for the life of a publisher ID. |
 | The recovery's number in a slice | A `u16` after `SliceHeader.partition`, marked by that field's top bit | The padded request tree says it today. The change belongs with the next one to a slice's layout. |

@@ -12,6 +12,7 @@ import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.RetirePublishers;
 import org.tallystick.ledger.governance.Right;
@@ -110,6 +111,14 @@ final class ProposeCommand {
             return List.of(new SetRetention(
                     topic, new Retention(millis, size, Objects.requireNonNullElse(leastMillis, keptMillis))));
         });
+    }
+
+    @Command(
+            description = "Add partitions to a topic. That takes a quorum only where `tally topic grow` says so. "
+                    + TopicCommand.ORDER_OF_KEYS)
+    void partitions(@Mixin GrowthOptions growth, @Mixin ProposalOptions proposal) {
+        GrowTopic command = growth.command();
+        proposal.propose((_, _) -> List.of(command));
     }
 
     @Command(

@@ -144,7 +144,7 @@ final class RecoverCommand {
                 "  Partitions with a loss: " + plan.lossCount()));
         for (RecoveryPlan.Loss loss : plan.losses()) {
             String topic = catalog.topicOf(loss.partition())
-                    .map(found -> " (" + found.name() + "/" + (loss.partition() - found.firstPartition()) + ")")
+                    .map(found -> " (" + found.name() + "/" + found.indexOf(loss.partition()) + ")")
                     .orElse("");
             lines.add("  " + describe(loss) + topic);
         }

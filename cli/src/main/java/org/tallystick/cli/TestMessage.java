@@ -33,7 +33,7 @@ final class TestMessage {
         long expiry = (System.currentTimeMillis() / ID_PERIOD_MILLIS + 2) * ID_PERIOD_MILLIS;
         Publisher publisher =
                 client.newPublisher(PublisherOptions.DEFAULT.withId(0, expiry).withDeliveryTimeout(timeout));
-        // A topic cannot grow, so an added group takes a new one.
+        // An added group takes a new topic, so that each group has the partition with its place in the list.
         int groups = client.roster().groups().size();
         String name = member + ".status-" + groups;
         try {

@@ -3,11 +3,14 @@ package org.tallystick.cli;
 import java.util.stream.Collectors;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Amounts;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,9 +18,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "topic",
-        description = "Create and list topics. To change or delete one, see `propose`.",
+        description = "Create, grow and look at topics. For other changes, see `propose`.",
         synopsisSubcommandLabel = "COMMAND")
 final class TopicCommand {
+    static final String ORDER_OF_KEYS =
+            "Most keys move to another partition, so a key's later messages may be read before its earlier ones.";
+
     @Command(
             description =
                     "Create a topic, for your member's apps alone unless you list others. It succeeds if your member has already created it just as asked.")
@@ -66,6 +72,28 @@ final class TopicCommand {
         }
     }
 
+    @Command(
+            description = "Add partitions to your member's topic, while it is in use. They can never be taken away. "
+                    + ORDER_OF_KEYS)
+    void grow(@Mixin GrowthOptions wanted, @Mixin ProfileOptions profile) {
+        GrowTopic request = wanted.command();
+        try (TallyClient client = profile.connect()) {
+            TopicGrowth growth = client.growTopic(request).join();
+            String count = SafeText.count(growth.topic().partitionCount(), "partition");
+            if (growth.countBefore() == request.partitionCount()) {
+                System.out.println("The topic " + request.topic() + " already has " + count + ".");
+            } else {
+                System.out.println("The topic " + request.topic() + " has grown from " + growth.countBefore() + " to "
+                        + count + ".");
+                System.err.println("Its subscribers and groups read the new ones from offset 0. " + ORDER_OF_KEYS);
+            }
+        }
+    }
+
+    private static String idsOf(Placement placement) {
+        return placement.firstPartition() + "-" + (placement.firstPartition() + placement.partitionCount() - 1);
+    }
+
     @Command(description = "List the topics.")
     void list(@Mixin ProfileOptions profile) {
         try (TallyClient client = profile.connect()) {
@@ -81,7 +109,8 @@ final class TopicCommand {
                     "READERS",
                     "ENCRYPTED");
             for (Topic topic : list.topics()) {
-                String ids = topic.firstPartition() + "-" + topic.partitionId(topic.partitionCount() - 1);
+                String ids =
+                        topic.placements().stream().map(TopicCommand::idsOf).collect(Collectors.joining(","));
                 table.add(
                         topic.name(),
                         topic.partitionCount(),

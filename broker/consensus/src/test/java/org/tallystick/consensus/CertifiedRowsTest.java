@@ -32,7 +32,7 @@ class CertifiedRowsTest {
 
     private final MemoryGroup group = new MemoryGroup(4);
     private final ChainHead genesis = ChainHead.genesis(group.roster.exchange(), 0);
-    private final Sequences sequences = new Sequences(new Catalog(group.roster), null, List.of(), RowRemoval.NONE);
+    private final Sequences sequences = new Sequences(new Catalog(group.roster), 0, List.of(), RowRemoval.NONE);
     private final SequenceTable certified = new SequenceTable(List.of());
     private final ArrayDeque<Batch> backed = new ArrayDeque<>();
     private SequenceTable tip = new SequenceTable(List.of());

@@ -33,7 +33,7 @@ class RenewedRowsTest {
     private static final Records RECORD = Records.of(List.of(new byte[1]));
 
     private final MemoryGroup group = new MemoryGroup(4);
-    private final Sequences sequences = new Sequences(new Catalog(group.roster), null, List.of(), RowRemoval.NONE);
+    private final Sequences sequences = new Sequences(new Catalog(group.roster), 0, List.of(), RowRemoval.NONE);
     /** As the store keeps it. */
     private final SequenceTable stored = new SequenceTable(List.of());
 

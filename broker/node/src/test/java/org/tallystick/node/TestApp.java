@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import org.tallystick.ledger.governance.Placement;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,8 +72,8 @@ final class TestApp {
                         new CreateTopic(name, partitions).with(Access.OPEN).encode()));
         var catalog = new Catalog(roster);
         try (RawLink link = subscribe(member, Catalog.GOVERNANCE_PARTITION)) {
-            var placed = new ArrayList<Topic>();
-            while (placed.stream().noneMatch(topic -> topic.name().equals(name))) {
+            var placed = new ArrayList<Placement>();
+            while (placed.stream().noneMatch(placement -> placement.topic().equals(name))) {
                 link.await(ToClient.Deliver.class)
                         .range()
                         .batches()

@@ -146,11 +146,10 @@ final class LogReader {
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    @Nullable
-    PlacementProof placement(String topic, PlacementIndex placements) {
+    List<PlacementProof> placement(String topic, PlacementIndex placements) {
         return history.checkpoint(Catalog.GOVERNANCE_PARTITION)
                 .map(latest -> placements.prove(topic, latest))
-                .orElse(null);
+                .orElse(List.of());
     }
 
     ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {

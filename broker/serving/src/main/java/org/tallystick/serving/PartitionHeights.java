@@ -1,9 +1,8 @@
 package org.tallystick.serving;
 
-import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.tallystick.consensus.env.LongsByPartition;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.Placement;
 
 /** The partitions that this node hosts, and how far each has been announced as certified. */
 final class PartitionHeights {
@@ -25,10 +24,10 @@ final class PartitionHeights {
         return checkingSignatures.contains(partition);
     }
 
-    void add(Topic topic, int group) {
-        topic.partitionsIn(group).forEach(partition -> raise(partition, 0));
-        if (topic.checksSignatures()) {
-            IntStream.range(0, topic.partitionCount()).map(topic::partitionId).forEach(checkingSignatures::add);
+    void add(Placement placement, int group, boolean checksSignatures) {
+        placement.partitionsIn(group).forEach(partition -> raise(partition, 0));
+        if (checksSignatures) {
+            placement.partitions().forEach(checkingSignatures::add);
         }
     }
 

@@ -5,10 +5,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
-import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
@@ -30,16 +31,15 @@ final class Permissions {
     }
 
     /** Call after each batch that the catalog has taken. */
-    void follow(Catalog catalog, List<Topic> created) {
-        for (Topic topic : created) {
-            byFirstPartition.put(
-                    topic.firstPartition(),
-                    catalog.historyOf(topic.firstPartition()).orElseThrow());
+    void follow(Catalog catalog, List<Placement> hosted) {
+        for (Placement placement : hosted) {
+            TopicHistory topic = catalog.historyOf(placement.firstPartition()).orElseThrow();
+            byFirstPartition.put(placement.firstPartition(), topic);
+            if (!topic.latest().access().equals(Access.OPEN)) {
+                isAllOpen = false;
+            }
         }
-        if (catalog.revisedAtHeight() > 0
-                || !created.stream()
-                        .allMatch(topic -> topic.access().readers().isEveryone()
-                                && topic.access().of(Right.PUBLISH).isEveryone())) {
+        if (catalog.revisedAtHeight() > 0) {
             isAllOpen = false;
         }
     }

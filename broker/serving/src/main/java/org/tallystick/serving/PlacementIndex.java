@@ -4,29 +4,36 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.TopicHistory;
-import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.wire.ToClient;
 
 /** The tree of placements with all its inner hashes, so that proving a topic to a client hashes almost nothing. Thread-safe. */
 final class PlacementIndex {
-    private record Entry(int index, Placement placement, TopicHistory history) {}
+    private record Stated(int index, Placement placement) {}
+
+    private record Entry(TopicHistory history, List<Stated> placements) {}
 
     private final Map<String, Entry> byName = new HashMap<>();
 
     /** The roots of the perfect subtrees, by level. */
     private final List<List<Digest>> levels = new ArrayList<>(List.of(new ArrayList<>()));
 
-    /** Call it for each topic in the order in which checkpoints have stated them. */
-    synchronized void add(TopicHistory history) {
-        Placement placement = Placement.of(history.latest());
-        byName.put(placement.topic(), new Entry(levels.getFirst().size(), placement, history));
+    private long grownTopicBits;
+
+    /** Call it for each placement in the order in which checkpoints have stated them. */
+    synchronized void add(Placement placement, TopicHistory history) {
+        byName.computeIfAbsent(placement.topic(), _ -> new Entry(history, new ArrayList<>(1)))
+                .placements
+                .add(new Stated(levels.getFirst().size(), placement));
+        if (placement.firstIndex() > 0) {
+            grownTopicBits |= ToClient.Grown.bitOf(placement.topic());
+        }
         Digest hash = MerkleTree.leafHash(placement);
         for (int level = 0; ; level++) {
             if (level == levels.size()) {
@@ -41,20 +48,37 @@ final class PlacementIndex {
         }
     }
 
-    /** Null if the topic is deleted, or that checkpoint of the governance log does not state it. */
-    synchronized @Nullable PlacementProof prove(String topic, CertifiedCheckpoint latest) {
+    /** As in {@link ToClient.Grown}. */
+    synchronized long grownTopicBits() {
+        return grownTopicBits;
+    }
+
+    /** Whether the topic exists, and has a placement that begins above this ID. */
+    synchronized boolean goesOnAfter(String topic, int partition) {
         Entry entry = byName.get(topic);
-        Checkpoint stating = latest.checkpoint();
+        return entry != null
+                && !entry.history.latest().isDeleted()
+                && entry.placements.getLast().placement.firstPartition() > partition;
+    }
+
+    /** Proves those of the topic's placements that this checkpoint of the governance log states, and none of a deleted one. */
+    synchronized List<PlacementProof> prove(String topic, CertifiedCheckpoint latest) {
+        Entry entry = byName.get(topic);
+        int size = latest.checkpoint().placements();
         if (entry == null
                 || entry.history.latest().isDeleted()
-                || entry.index >= stating.placements()
-                || stating.placements() > levels.getFirst().size()) {
-            return null;
+                || size > levels.getFirst().size()) {
+            return List.of();
         }
-        var path = InclusionProof.of(
-                entry.index,
-                stating.placements(),
-                (level, index) -> levels.get(level).get((int) index));
-        return new PlacementProof(entry.placement, path, latest);
+        return entry.placements.stream()
+                .filter(stated -> stated.index < size)
+                .map(stated -> new PlacementProof(
+                        stated.placement,
+                        InclusionProof.of(
+                                stated.index,
+                                size,
+                                (level, index) -> levels.get(level).get((int) index)),
+                        latest))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -126,6 +127,16 @@ final class QueryHandler {
                     () -> false,
                     false,
                     (log, _) -> new ToClient.Placed(query.id(), log.placement(query.topic(), shard.placements)));
+        }
+    }
+
+    void answer(ToNode.GrowthQuery query) {
+        if (session.isRevoked()
+                || !shard.mayAnswer()
+                || shard.placements.goesOnAfter(query.topic(), query.afterPartition())) {
+            answer(new ToNode.PlacementQuery(query.id(), query.topic()));
+        } else {
+            session.send(new ToClient.Placed(query.id(), List.of()));
         }
     }
 

@@ -14,8 +14,8 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Revocations;
-import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
@@ -70,7 +70,10 @@ public final class Serving {
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
-        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
+        recovered
+                .governance()
+                .forEach(batch -> hostedBy(batch)
+                        .forEach(placement -> heights.add(placement, groupId, checksSignatures(placement))));
         for (RecoveredPartition partition : recovered.partitions()) {
             ChainHead certified = partition.certified();
             if (certified != null) {
@@ -112,9 +115,10 @@ public final class Serving {
         heights.raise(announcement.partition, announcement.lastHeight);
         if (announcement.partition == Catalog.GOVERNANCE_PARTITION) {
             for (Batch batch : batches) {
-                for (Topic topic : hostedTopics(batch)) {
-                    heights.add(topic, groupId);
-                    notice(shard -> shard.heights.add(topic, groupId));
+                for (Placement placement : hostedBy(batch)) {
+                    boolean checksSignatures = checksSignatures(placement);
+                    heights.add(placement, groupId, checksSignatures);
+                    notice(shard -> shard.heights.add(placement, groupId, checksSignatures));
                 }
                 if (catalog.revisedAtHeight() == batch.height()) {
                     notice(Shard::onRightsRevised);
@@ -252,14 +256,24 @@ public final class Serving {
         turn.add(notice);
     }
 
-    private List<Topic> hostedTopics(Batch governance) {
-        List<Topic> placed = catalog.apply(governance);
-        placed.forEach(topic ->
-                placements.add(catalog.historyOf(topic.firstPartition()).orElseThrow()));
-        List<Topic> hosted = placed.stream()
-                .filter(topic -> topic.groups().contains(groupId))
+    /** Applies a governance batch, and returns those of its placements that this group has a part of. */
+    private List<Placement> hostedBy(Batch governance) {
+        List<Placement> placed = catalog.apply(governance);
+        for (Placement placement : placed) {
+            placements.add(
+                    placement, catalog.historyOf(placement.firstPartition()).orElseThrow());
+            if (placement.firstIndex() > 0 && !mailboxes.isEmpty()) {
+                notice(shard -> shard.onGrown(placement.topic()));
+            }
+        }
+        List<Placement> hosted = placed.stream()
+                .filter(placement -> placement.groups().contains(groupId))
                 .toList();
         permissions.follow(catalog, hosted);
         return hosted;
+    }
+
+    private boolean checksSignatures(Placement placement) {
+        return catalog.topicOf(placement.firstPartition()).orElseThrow().checksSignatures();
     }
 }

@@ -84,6 +84,7 @@ public final class Session {
             case ToNode.StatusQuery query -> queryHandler.answer(query);
             case ToNode.RecoveryQuery query -> queryHandler.answer(query);
             case ToNode.PlacementQuery query -> queryHandler.answer(query);
+            case ToNode.GrowthQuery query -> queryHandler.answer(query);
             case ToNode.StandingsQuery query -> queryHandler.answer(query);
             case ToNode.Accuse accusation -> queryHandler.answer(accusation);
             case ToNode.StandBy standBy -> {

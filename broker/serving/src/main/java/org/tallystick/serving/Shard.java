@@ -108,6 +108,9 @@ public final class Shard {
             session.send(new ToClient.Leaving());
         }
         session.send(new ToClient.StandingIs(standing, recovery.enacted().number()));
+        if (placements.grownTopicBits() != 0) {
+            session.send(new ToClient.Grown(placements.grownTopicBits()));
+        }
         settle();
         return session;
     }
@@ -181,6 +184,11 @@ public final class Shard {
     void onRecovery() {
         var reply =
                 new Reply(new ToClient.StandingIs(standing, recovery.enacted().number()));
+        sessions.forEach(session -> session.send(reply));
+    }
+
+    void onGrown(String topic) {
+        var reply = new Reply(new ToClient.Grown(ToClient.Grown.bitOf(topic)));
         sessions.forEach(session -> session.send(reply));
     }
 

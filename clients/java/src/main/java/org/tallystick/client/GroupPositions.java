@@ -8,13 +8,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
 
 /**
@@ -107,6 +110,16 @@ public final class GroupPositions {
             }
         }
         return keys == null ? List.of() : keys;
+    }
+
+    /**
+     * True if the group has no position in this partition, but has one in a partition that the topic had before it. It must then start at
+     * offset 0, or it would skip what was published between the growth and its next start.
+     */
+    public boolean isAddedSince(TopicLayout topic, int index) {
+        IntPredicate hasPosition = at -> bookmarks.byPartition().containsKey(new TopicPartition(topic.name(), at));
+        return !hasPosition.test(index)
+                && IntStream.range(0, topic.placementOf(index).firstIndex()).anyMatch(hasPosition);
     }
 
     List<TopicPartition> withoutPosition(Collection<TopicPartition> partitions) {

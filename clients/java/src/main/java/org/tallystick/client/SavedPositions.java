@@ -27,6 +27,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
 
 /**
@@ -91,7 +92,7 @@ public final class SavedPositions implements AutoCloseable {
         return commits.read().thenCombine(own.read(), BothTables::new);
     }
 
-    private synchronized void noteResumed(Topic topic, BothTables tables) {
+    private synchronized void noteResumed(TopicLayout topic, BothTables tables) {
         isClosed = false;
         unreportedFence = null;
         if (held == null && !isSaving) {
@@ -115,35 +116,47 @@ public final class SavedPositions implements AutoCloseable {
 
     /**
      * Reads every partition of a topic from where it was saved, or else from {@code otherwise}, and saves that start. If it did not,
-     * a partition that stays quiet would start at a later end next time, and skip what came between.
+     * a partition that stays quiet would start at a later end next time, and skip what came between. For that reason too, a partition that
+     * is added after the reader's first start is read from its beginning.
      *
      * <p>It fails with {@link Failure#POSITION_EXPIRED} if this reader's positions have expired, and {@code otherwise} is the end or the
      * latest checkpoint. Any other start is then taken, with a {@link PositionWarning}.
      */
     public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
+        return readBoth()
+                .thenCompose(tables ->
+                        client.confirmLayout(topic).thenCompose(whole -> resume(subscriber, whole, otherwise, tables)));
+    }
+
+    private CompletableFuture<Void> resume(
+            Subscriber subscriber, TopicLayout topic, Start otherwise, BothTables tables) {
         List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
                 .toList();
-        return readBoth().thenCompose(tables -> {
-            GroupPositions positions = tables.of(group);
-            Map<TopicPartition, Bookmark> saved = positions.bookmarks().byPartition();
-            List<TopicPartition> fresh = positions.withoutPosition(partitions);
-            requireNoSkip(tables.saved.table(), fresh, otherwise);
-            return positions
-                    .warningsAbout(partitions, client)
-                    .thenCompose(warnings -> {
-                        warnings.forEach(onWarning);
-                        noteResumed(topic, tables);
-                        return forAll(partitions, partition -> {
-                            Bookmark bookmark = saved.get(partition);
-                            return subscriber.seek(
-                                    partition, bookmark == null ? otherwise : bookmark.startIn(partition));
-                        });
-                    })
-                    .thenCompose(sought -> saveStarts(subscriber, Set.copyOf(fresh), otherwise))
-                    // A short job may end before the timer first runs.
-                    .thenCompose(started -> renewIfDue());
-        });
+        GroupPositions positions = tables.of(group);
+        Map<TopicPartition, Bookmark> saved = positions.bookmarks().byPartition();
+        List<TopicPartition> fresh = positions.withoutPosition(partitions).stream()
+                .filter(partition -> !positions.isAddedSince(topic, partition.partition()))
+                .toList();
+        requireNoSkip(tables.saved.table(), fresh, otherwise);
+        Set<TopicPartition> unbegun = Set.copyOf(fresh);
+        Function<TopicPartition, Start> startOf = partition -> {
+            Bookmark bookmark = saved.get(partition);
+            return bookmark != null
+                    ? bookmark.startIn(partition)
+                    : unbegun.contains(partition) ? otherwise : Start.beginning();
+        };
+        return positions
+                .warningsAbout(partitions, client)
+                .thenCompose(warnings -> {
+                    warnings.forEach(onWarning);
+                    noteResumed(topic, tables);
+                    return forAll(partitions, partition -> subscriber.seek(partition, startOf.apply(partition)));
+                })
+                .thenCompose(sought -> subscriber.follow(topic, startOf))
+                .thenCompose(following -> saveStarts(subscriber, unbegun, otherwise))
+                // A short job may end before the timer first runs.
+                .thenCompose(started -> renewIfDue());
     }
 
     /** The loss counts for as long as positions last, so that it is also met with in the reader's other topics. */

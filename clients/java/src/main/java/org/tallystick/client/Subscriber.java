@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.TopicLayout;
 
 /** Reads verified messages from any number of partitions. Thread-safe, but poll from one thread to keep the order. */
 public final class Subscriber implements AutoCloseable {
@@ -51,7 +53,10 @@ public final class Subscriber implements AutoCloseable {
         return Objects.requireNonNull(engine);
     }
 
-    /** Reads every partition of a topic. The future completes once the start is fixed. */
+    /**
+     * Reads every partition of a topic. The future completes once the start is fixed. A partition that is added later is read from
+     * its beginning, or from the same time.
+     */
     public CompletableFuture<Void> subscribe(String topic, Start start) {
         if (start instanceof Position) {
             throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
@@ -66,6 +71,14 @@ public final class Subscriber implements AutoCloseable {
                     "The position is in " + position.topicPartition() + ", not " + partition);
         }
         return move(partition::equals, () -> engine().seek(partition, start));
+    }
+
+    /** Also reads each partition that the topic has beyond these, now or later. */
+    CompletableFuture<Void> follow(TopicLayout topic, Function<TopicPartition, Start> startOf) {
+        return client.call(() -> {
+            engine().follow(topic, startOf);
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     /** Goes on from a saved position. */

@@ -24,6 +24,7 @@ import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
@@ -32,8 +33,10 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
@@ -140,6 +143,29 @@ public final class TallyClient implements AutoCloseable {
      */
     public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
         return call(() -> driver.engine.createTopic(command));
+    }
+
+    /**
+     * Adds partitions to one of this member's topics, until it has so many. The future completes once they take messages, and it is safe to
+     * repeat the call. Keys then pick their partitions by the new count, so a key's messages from before and after have no order.
+     *
+     * @throws IllegalArgumentException if the name or the count is not allowed
+     */
+    public CompletableFuture<TopicGrowth> growTopic(String name, int partitionCount) {
+        try {
+            return growTopic(new GrowTopic(name, partitionCount));
+        } catch (MalformedException e) {
+            throw new IllegalArgumentException("Cannot grow topic '" + name + "': " + e.getMessage() + ".", e);
+        }
+    }
+
+    /** The same, for new partitions in other groups. */
+    public CompletableFuture<TopicGrowth> growTopic(GrowTopic command) {
+        return call(() -> driver.engine.growTopic(command));
+    }
+
+    CompletableFuture<TopicLayout> confirmLayout(TopicLayout topic) {
+        return call(() -> driver.engine.confirmLayout(topic));
     }
 
     /**

@@ -96,6 +96,12 @@ final class RandomSecrets {
         world.repeat(durationMicros / 10, goesOn, () -> dice.oneOf(publishers).resendAnOldMessage());
     }
 
+    void grow(RandomTraffic traffic) {
+        if (topic != null) {
+            traffic.grow(topic, true, grown -> topic = grown);
+        }
+    }
+
     void publish() {
         Topic target = topic;
         if (target != null) {

@@ -1,15 +1,19 @@
 package org.tallystick.simulator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -17,6 +21,7 @@ import org.tallystick.simulator.app.ExpiringIdApp;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.lie.SimulatedRogueApps;
+import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
 /** Random applications: their topics, their messages, and a publisher that cheats. */
@@ -27,6 +32,7 @@ final class RandomTraffic {
     private final List<Topic> topics = new ArrayList<>();
     private final List<PublisherApp> publishers = new ArrayList<>();
     private final List<ExpiringIdApp> expiring = new ArrayList<>();
+    private final Map<String, Integer> countsAskedFor = new HashMap<>();
     private final int members;
     private final int largestBurst;
     private final int largestPaddingBytes;
@@ -38,6 +44,7 @@ final class RandomTraffic {
     private int messages;
     private boolean isAddingGroups;
     private boolean hasBulk;
+    private boolean isGrowing;
 
     RandomTraffic(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -64,6 +71,12 @@ final class RandomTraffic {
                 .placedTopic(topic.name())
                 .filter(kept -> kept.firstPartition() == topic.firstPartition())
                 .isEmpty());
+        topics.replaceAll(topic -> topic.withPlacements(exchange.context()
+                .checker()
+                .placedTopic(topic.name())
+                .orElseThrow()
+                .placements()));
+        isGrowing = false;
         topicsGivenUp = topicsAskedFor - topics.size();
         publishers.clear();
         addPublishers();
@@ -148,6 +161,37 @@ final class RandomTraffic {
         return groups == 1 || topics.isEmpty() ? 1 : dice.nextInt(1, groups + 1);
     }
 
+    void growAny() {
+        if (!topics.isEmpty()) {
+            Topic chosen = dice.oneOf(topics);
+            grow(chosen, !chosen.equals(topics.getFirst()), grown -> {
+                topics.replaceAll(
+                        topic -> topic.name().equals(grown.name()) ? topic.withPlacements(grown.placements()) : topic);
+                IntStream.range(chosen.partitionCount(), grown.partitionCount())
+                        .forEach(index -> publishAsAnybody(grown, index));
+            });
+        }
+    }
+
+    /** A count is never asked for twice, since a recovery may have kept a growth that nobody waits for any more. */
+    void grow(Topic topic, boolean maySpread, Consumer<Topic> whenGrown) {
+        if (isGrowing) {
+            return;
+        }
+        isGrowing = true;
+        int count = countsAskedFor.getOrDefault(topic.name(), topic.partitionCount()) + dice.nextInt(1, 4);
+        countsAskedFor.put(topic.name(), count);
+        List<Integer> all = IntStream.range(0, exchange.context().checker().groupsInLog())
+                .boxed()
+                .toList();
+        var command = new GrowTopic(topic.name(), count, maySpread ? dice.someOf(all, 0.5) : List.of());
+        exchange.growTopic(command, dice.nextInt(members), grown -> {
+            world.record(Milestone.TOPIC_GROWN, grown.name());
+            isGrowing = false;
+            whenGrown.accept(grown);
+        });
+    }
+
     /** Adds each group that has a charter, one after another, and a topic after each. */
     void addGroupsFrom(int group) {
         if (group < exchange.groups().size()) {
@@ -182,7 +226,7 @@ final class RandomTraffic {
     }
 
     boolean hasAllTopics() {
-        return topics.size() + topicsGivenUp == topicsAskedFor && !isAddingGroups;
+        return topics.size() + topicsGivenUp == topicsAskedFor && !isAddingGroups && !isGrowing;
     }
 
     /** Bursts are spread over a few round trips, so that several batches are in flight at once. */

@@ -34,7 +34,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--groups", description = "How many groups each exchange has. Default: ${DEFAULT-VALUE}.")
     private int groups = 1;
 
-    // Each mode from here to --secrets is off by default, so that a seed without it replays as it did before the mode
+    // Each mode from here to --growth is off by default, so that a seed without it replays as it did before the mode
     // was added. A mode gains coverage and not speed, so its comment says what it has found. What each adds to a run's
     // time was not measured.
 
@@ -91,6 +91,10 @@ public final class SimulateCommand implements Callable<Integer> {
     // journal/encrypted-topics.md for what it has found.
     @Option(names = "--secrets", description = "Add an encrypted topic, and change its readers during the faults.")
     private boolean hasSecrets;
+
+    // Turn it on after a change to the catalog, or to how clients find topics. See journal/growing-a-topic.md.
+    @Option(names = "--growth", description = "Add partitions to topics during the faults.")
+    private boolean hasGrowth;
 
     @Option(
             names = "--costs",
@@ -171,6 +175,7 @@ public final class SimulateCommand implements Callable<Integer> {
             case RECOVERIES -> recovers;
             case LOSSES -> losesBatches;
             case SECRETS -> hasSecrets;
+            case GROWTH -> hasGrowth;
         };
     }
 

@@ -17,6 +17,7 @@ import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicCreationRules;
@@ -61,6 +62,7 @@ public final class SimulatedExchange {
 
     private int names;
     private boolean awaitsPlacements;
+    private boolean expectsGrowth;
 
     /** Its machines are not started yet. */
     public SimulatedExchange(World world, int members, Tuning tuning) {
@@ -193,7 +195,7 @@ public final class SimulatedExchange {
                 creation -> {
                     admin.kill();
                     if (group(0).awaitsPlacements) {
-                        whenPlaced(command.name(), whenCreated);
+                        whenPlaced(command.name(), command.partitionCount(), whenCreated);
                     } else {
                         whenCreated.accept(creation.topic());
                     }
@@ -206,14 +208,31 @@ public final class SimulatedExchange {
         awaitsPlacements = true;
     }
 
-    private void whenPlaced(String name, Consumer<Topic> action) {
+    /** From now on subscribers read whole topics, with any partitions that are added. */
+    public void expectGrowth() {
+        expectsGrowth = true;
+    }
+
+    /** Has a quorum add the partitions, and calls back once they are placed. */
+    void growTopic(GrowTopic command, int proposer, Consumer<Topic> whenGrown) {
+        topicCouriers.add(GovernanceApp.enact(
+                context,
+                proposer,
+                List.of(command),
+                () -> whenPlaced(command.topic(), command.partitionCount(), whenGrown)));
+    }
+
+    private void whenPlaced(String name, int partitions, Consumer<Topic> action) {
         int generation = context.checker().apps().generation();
         Runnable lookAgain = () -> {
             if (generation == context.checker().apps().generation()) {
-                whenPlaced(name, action);
+                whenPlaced(name, partitions, action);
             }
         };
-        context.checker().placedTopic(name).ifPresentOrElse(action, () -> world.after(LOOKING_GAP_MICROS, lookAgain));
+        context.checker()
+                .placedTopic(name)
+                .filter(topic -> topic.partitionCount() >= partitions)
+                .ifPresentOrElse(action, () -> world.after(LOOKING_GAP_MICROS, lookAgain));
     }
 
     void dismissApps() {
@@ -258,7 +277,8 @@ public final class SimulatedExchange {
     }
 
     public SubscriberApp subscriberAt(int home, Topic topic) {
-        return enrolled(new SubscriberApp(context, newApp(home, "sub"), ClientOptions.DEFAULT, topic));
+        return enrolled(
+                new SubscriberApp(context, newApp(home, "sub"), ClientOptions.DEFAULT, topic, group(0).expectsGrowth));
     }
 
     /** A subscriber that talks to no other member. Nobody waits for it to finish. */

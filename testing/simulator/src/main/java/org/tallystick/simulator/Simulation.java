@@ -324,6 +324,7 @@ public final class Simulation {
         List<Lie> usual = Stream.of(Lie.values())
                 .filter(lie -> lie != Lie.FORBIDDEN_SLICE
                         && lie != Lie.FLOOD
+                        && lie != Lie.GROWTH_HIDDEN
                         && !RetiredKeyLies.LIES.contains(lie)
                         && !RecoveryLies.LIES.contains(lie)
                         && lie != Lie.SURVEY_BY_A_STOLEN_KEY
@@ -331,6 +332,9 @@ public final class Simulation {
                 .toList();
         var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
         withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
+        if (has(Variant.GROWTH)) {
+            lies.add(Lie.GROWTH_HIDDEN);
+        }
         // These have so many variants that they need more seeds than other lies do.
         lies.addAll(dice.someOf(List.of(Lie.EXTREME_FIELD), 0.25));
         lies.addAll(dice.someOf(List.of(Lie.FLOOD), FLOODS));
@@ -376,6 +380,15 @@ public final class Simulation {
         traffic.flow(durationMicros, randomFaults::isRaging);
         withPolitics(members -> members.flow(durationMicros, randomFaults::isRaging));
         withSecrets(owner -> owner.flow(durationMicros, randomFaults::isRaging));
+        if (has(Variant.GROWTH)) {
+            world.repeat(durationMicros / dice.nextInt(2, 7), randomFaults::isRaging, () -> {
+                if (secrets != null && dice.nextBoolean()) {
+                    secrets.grow(traffic);
+                } else {
+                    traffic.growAny();
+                }
+            });
+        }
         var stormy = new ArrayList<StandingAudit>();
         for (int group = 0; group < groups.size(); group++) {
             var watch = new StandingAudit(groups.get(group));

@@ -21,5 +21,8 @@ public enum Variant {
     /** The same, but every honest disk may be lost, so that a recovery gives up certified batches. */
     LOSSES,
     /** With {@link RandomSecrets}, one topic is encrypted, and its readers change during the storm. */
-    SECRETS
+    SECRETS,
+
+    /** Topics gain partitions during the storm, also in other groups, and subscribers must find those by themselves. */
+    GROWTH
 }

@@ -50,7 +50,9 @@ class RosterChangeTest extends SevenMemberStory {
         exchange.runFor(100 * SECOND);
 
         assertThat(epoch()).isEqualTo(2);
-        assertThat(idle.partitionsIn(0).mapToObj(exchange.context().messageRecord()::log))
+        assertThat(idle.lastPlacement()
+                        .partitionsIn(0)
+                        .mapToObj(exchange.context().messageRecord()::log))
                 .hasSize(20)
                 .allMatch(log -> log.size() == 1);
         assertThat(exchange.count(Milestone.AMNESIA_FOUND)).isZero();

@@ -155,7 +155,7 @@ public final class Partition {
         this.shared = shared;
         this.id = stored.partition();
         this.index = index;
-        this.createdAt = topic == null ? 0 : topic.latest().createdAtHeight();
+        this.createdAt = catalog.createdAtHeight(id);
         this.placedAt = placedAt;
         ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
         LogSummary summary = Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis));
@@ -167,7 +167,7 @@ public final class Partition {
                 retentionAt(Long.MAX_VALUE),
                 Objects.requireNonNullElse(stored.certified(), genesis),
                 summary,
-                new Sequences(catalog, topic, stored.sequences().entries(), summary.lastRemoval()));
+                new Sequences(catalog, id, stored.sequences().entries(), summary.lastRemoval()));
         view = stored.view();
         askedView = stored.askedView();
         leader = leaderOf(view);

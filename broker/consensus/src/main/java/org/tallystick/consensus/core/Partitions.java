@@ -19,6 +19,7 @@ import org.tallystick.consensus.rules.PublishRights;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.consensus.rules.SettledHeight;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SequenceTable;
@@ -157,10 +158,11 @@ public final class Partitions {
     private List<Partition> create(Batch batch) {
         var created = new ArrayList<Partition>();
         int groupsBefore = catalog.roster().groups().size();
-        List<Topic> topics = catalog.apply(batch);
+        List<Placement> placed = catalog.apply(batch);
         catalog.requireKnownLevel();
         for (Topic changed : catalog.changedAtHead()) {
-            changed.partitionsIn(seat.groupId())
+            changed.placements().stream()
+                    .flatMapToInt(placement -> placement.partitionsIn(seat.groupId()))
                     .mapToObj(byId::get)
                     .filter(Objects::nonNull)
                     .forEach(Partition::onRevised);
@@ -168,8 +170,8 @@ public final class Partitions {
         if (catalog.roster().groups().size() > groupsBefore) {
             onGroupsAdded(groupsBefore);
         }
-        for (Topic topic : isImpostor ? List.<Topic>of() : topics) {
-            topic.partitionsIn(seat.groupId()).forEach(id -> created.add(add(id, batch.height())));
+        for (Placement placement : isImpostor ? List.<Placement>of() : placed) {
+            placement.partitionsIn(seat.groupId()).forEach(id -> created.add(add(id, batch.height())));
         }
         return created;
     }

@@ -45,6 +45,7 @@ public final class Sequences {
     private static final int MOVED_BY = OWNER + 1;
 
     private final Catalog catalog;
+    private final int partition;
 
     /** Null for the governance log. */
     private final @Nullable TopicHistory topic;
@@ -69,9 +70,10 @@ public final class Sequences {
     private RowRemoval removal;
     private RowRemoval removalAtTip;
 
-    public Sequences(Catalog catalog, @Nullable TopicHistory topic, List<SequenceEntry> certified, RowRemoval last) {
+    public Sequences(Catalog catalog, int partition, List<SequenceEntry> certified, RowRemoval last) {
         this.catalog = catalog;
-        this.topic = topic;
+        this.partition = partition;
+        this.topic = catalog.historyOf(partition).orElse(null);
         removal = last;
         removalAtTip = last;
         rows = new SequenceTable(List.of());
@@ -137,7 +139,8 @@ public final class Sequences {
 
     /** How many rows the member's apps may have, in a batch of that governance height. */
     public int budgetAt(int member, long governanceHeight) {
-        return catalog.publisherRules().budget(topic == null ? null : topic.latest(), member, governanceHeight);
+        return catalog.publisherRules()
+                .budget(topic == null ? null : topic.latest(), partition, member, governanceHeight);
     }
 
     /** By the certified log, and by the lower of the budgets at that governance height and at the latest. */

@@ -98,7 +98,7 @@ public final class FolderAudit {
 
     private AuditedLog logOf(int group, int id) {
         return catalog.topicOf(id)
-                .map(topic -> AuditedLog.of(topic, id - topic.firstPartition()))
+                .map(topic -> AuditedLog.of(topic, topic.indexOf(id)))
                 .orElse(new AuditedLog(group, id, "partition ID " + id));
     }
 

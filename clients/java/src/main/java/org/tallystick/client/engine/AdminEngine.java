@@ -20,7 +20,9 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.AddGroup;
@@ -31,12 +33,14 @@ import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.KeyRegistry;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicCreationRules;
+import org.tallystick.ledger.governance.TopicGrowthRules;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
@@ -274,6 +278,68 @@ public final class AdminEngine {
                 result.complete(new TopicCreation(topic, !isOurs));
             }
         });
+    }
+
+    /** Completes once a checkpoint has placed the partitions, whoever has asked for them. */
+    CompletableFuture<TopicGrowth> grow(GrowTopic command) {
+        var result = new CompletableFuture<TopicGrowth>();
+        governance.readAll(
+                Assurance.QUORUM,
+                (catalog, isConfirmed) -> {
+                    int before = plannedCount(command, catalog);
+                    if (before == command.partitionCount()) {
+                        awaitPlacement(command, before, result);
+                    } else if (TopicGrowthRules.byApp(command, app, catalog).objection() != null) {
+                        result.completeExceptionally(notGrown(command, catalog));
+                    } else {
+                        logCommand(command, result, (after, height) -> {
+                            if (plannedCount(command, after) >= command.partitionCount()) {
+                                awaitPlacement(command, before, result);
+                            } else {
+                                result.completeExceptionally(notGrown(command, after));
+                            }
+                        });
+                    }
+                },
+                result::completeExceptionally);
+        return result;
+    }
+
+    private static int plannedCount(GrowTopic command, Catalog catalog) {
+        return catalog.topic(command.topic())
+                .map(catalog::plannedPartitionCount)
+                .orElse(0);
+    }
+
+    private void awaitPlacement(GrowTopic command, int before, CompletableFuture<TopicGrowth> result) {
+        String name = command.topic();
+        int count = command.partitionCount();
+        Consumer<ClientException> failed = result::completeExceptionally;
+        governance.await(
+                catalog -> catalog.topic(name)
+                        .filter(topic -> topic.partitionCount() < count)
+                        .isEmpty(),
+                Assurance.NONE,
+                routes.requestDeadline(),
+                (catalog, isConfirmed) -> topics.locate(
+                        new TopicPartition(name, count - 1),
+                        last -> topics.describe(
+                                name,
+                                routes.requestDeadline(),
+                                topic -> result.complete(new TopicGrowth(topic, before)),
+                                failed),
+                        failed),
+                failed);
+    }
+
+    private ClientException notGrown(GrowTopic command, Catalog catalog) {
+        return new ClientException(
+                catalog.topic(command.topic()).isEmpty() ? Failure.NO_SUCH_TOPIC : Failure.TOPIC_NOT_GROWN,
+                "Topic '" + command.topic() + "' has not grown, and nothing has changed: "
+                        + Objects.requireNonNullElse(
+                                TopicGrowthRules.byApp(command, app, catalog).objection(),
+                                "the rules were being changed just then. Try again")
+                        + ".");
     }
 
     CompletableFuture<Roster> addGroup(Charter charter) {

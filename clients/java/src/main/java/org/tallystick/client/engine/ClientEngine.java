@@ -35,9 +35,11 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
@@ -142,6 +144,17 @@ public final class ClientEngine {
 
     public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
         return command.isEncrypted() ? encryption().create(command) : admin.create(command);
+    }
+
+    public CompletableFuture<TopicGrowth> growTopic(GrowTopic command) {
+        return admin.grow(command);
+    }
+
+    /** The topic with any partitions that a member has hidden. Call it just after a quorum has answered. */
+    public CompletableFuture<TopicLayout> confirmLayout(TopicLayout topic) {
+        var result = new CompletableFuture<TopicLayout>();
+        topics.growth.confirm(topic, whole -> scheduler.complete(result, whole));
+        return result;
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position. */

@@ -19,6 +19,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
@@ -120,7 +121,7 @@ public final class EncryptionEngine {
 
     /** The receipt with the key of its one message. */
     public CompletableFuture<Receipt> open(Receipt receipt) {
-        return find(receipt.topic())
+        return findWith(receipt.topicPartition())
                 .thenCompose(topic -> {
                     if (!topic.isEncrypted()) {
                         return CompletableFuture.completedFuture(receipt);
@@ -163,12 +164,29 @@ public final class EncryptionEngine {
                     receipt.examine(trusted.roster()).isConclusive(),
                     "it rests on retired keys, so renew it first with `tally anchor`");
             InvalidProofException.check(
-                    receipt.provenance().placement().firstPartition() == topic.firstPartition(),
-                    "a recovery has lost its topic");
+                    topic.placements().contains(receipt.provenance().placement()), "a recovery has lost its topic");
         } catch (InvalidProofException e) {
             throw new ClientException(
                     Failure.BAD_DATA, "The receipt was not opened, because it is not valid: " + e.getMessage() + ".");
         }
+    }
+
+    /** The topic may have grown by that partition since it was found. */
+    private CompletableFuture<Topic> findWith(TopicPartition partition) {
+        return find(partition.topic()).thenCompose(topic -> {
+            if (!topic.isEncrypted() || partition.partition() < topic.partitionCount()) {
+                return CompletableFuture.completedFuture(topic);
+            }
+            var looked = new CompletableFuture<Void>();
+            topics.locate(partition, place -> looked.complete(null), error -> {
+                if (error.failure() == Failure.NO_SUCH_TOPIC) {
+                    looked.complete(null);
+                } else {
+                    looked.completeExceptionally(error);
+                }
+            });
+            return looked.thenCompose(none -> find(partition.topic()));
+        });
     }
 
     private CompletableFuture<Topic> find(String name) {

@@ -15,6 +15,7 @@ import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.governance.AssignRows;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 
@@ -39,7 +40,7 @@ final class RowAssigner {
 
     private final Set<Integer> refusedPartitions = new LinkedHashSet<>(0);
     private final Map<Integer, Long> givenUpAtByPartition = new HashMap<>(0);
-    private final Map<String, Budget> budgetsByTopic = new HashMap<>(0);
+    private final Map<Placement, Budget> budgets = new HashMap<>(0);
     private boolean isBusy;
 
     RowAssigner(
@@ -79,14 +80,14 @@ final class RowAssigner {
         for (int partition : refusedPartitions) {
             Topic topic = catalog.topicOf(partition).orElse(null);
             Optional<AssignRows> command =
-                    topic == null ? Optional.empty() : catalog.rowStock().doubling(topic, app);
+                    topic == null ? Optional.empty() : catalog.rowStock().doubling(topic, partition, app);
             if (topic == null || command.isEmpty()) {
                 givenUpAtByPartition.put(partition, scheduler.now());
                 continue;
             }
-            Budget budget = budgetOf(topic, catalog);
+            Budget budget = budgetOf(topic, partition, catalog);
             if (scheduler.now() >= budget.tooSmallAtMicros) {
-                int group = topic.groupOf(partition - topic.firstPartition());
+                int group = topic.groupOf(topic.indexOf(partition));
                 commands.computeIfAbsent(
                                 topic.name(), any -> assignOnceHeard(command.get(), group, budget.seenAtHeight))
                         .whenComplete((none, error) -> {
@@ -100,13 +101,14 @@ final class RowAssigner {
         return CompletableFuture.allOf(commands.values().toArray(CompletableFuture<?>[]::new));
     }
 
-    private Budget budgetOf(Topic topic, Catalog catalog) {
-        int rows = catalog.publisherRules().budget(topic, app.member(), Long.MAX_VALUE);
-        Budget known = budgetsByTopic.get(topic.name());
+    private Budget budgetOf(Topic topic, int partition, Catalog catalog) {
+        Placement placement = topic.placementOf(topic.indexOf(partition));
+        int rows = catalog.publisherRules().budget(topic, partition, app.member(), Long.MAX_VALUE);
+        Budget known = budgets.get(placement);
         if (known == null || known.rows != rows) {
             long waitMicros = SETTLING_MICROS + scheduler.random().nextLong(SPREAD_MICROS);
             known = new Budget(rows, catalog.head().height(), scheduler.now() + waitMicros);
-            budgetsByTopic.put(topic.name(), known);
+            budgets.put(placement, known);
         }
         return known;
     }
@@ -124,7 +126,7 @@ final class RowAssigner {
             if (behind <= maxFaulty) {
                 return admin.assign(command);
             }
-            budgetsByTopic.remove(command.topic());
+            budgets.keySet().removeIf(placement -> placement.topic().equals(command.topic()));
             return CompletableFuture.completedFuture(null);
         });
     }

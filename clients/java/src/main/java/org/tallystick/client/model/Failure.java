@@ -6,6 +6,8 @@ public enum Failure {
     NO_SUCH_TOPIC,
     /** The name is another member's or has been retired, the app may not create topics, or a limit is in the way. */
     TOPIC_NOT_CREATED,
+    /** The topic has more partitions already, it takes a quorum to add any, or a limit is in the way. */
+    TOPIC_NOT_GROWN,
     /** A topic of that name exists, but it is another member's, or its terms are not those asked for. */
     TOPIC_DIFFERS,
     /** A proposal or a vote would have no effect, or has had none. */

@@ -131,8 +131,7 @@ public final class CertifiedLog {
     }
 
     /** As of the governance log's batch at that height, which must be the checkpoint that places the topic or a later one. */
-    @Nullable
-    PlacementProof provePlacement(String topic, int height) {
+    List<PlacementProof> provePlacement(String topic, int height) {
         var replayed = new Catalog(roster);
         try {
             for (CertifiedRange range : of(Catalog.GOVERNANCE_PARTITION).subList(0, height)) {
@@ -142,9 +141,10 @@ public final class CertifiedLog {
         } catch (InvalidProofException e) {
             throw new IllegalStateException(e);
         }
-        return replayed.topic(topic)
-                .flatMap(found -> replayed.placements().prove(found.firstPartition()))
-                .orElse(null);
+        return replayed.topic(topic).stream()
+                .flatMap(found -> found.placements().stream())
+                .flatMap(placement -> replayed.placements().prove(placement.firstPartition()).stream())
+                .toList();
     }
 
     /** The command that adds a second group, signed by every member. */

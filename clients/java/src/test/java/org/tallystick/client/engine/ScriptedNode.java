@@ -238,7 +238,7 @@ public final class ScriptedNode {
                         query.id(),
                         exchange.offersShortcuts
                                 ? log.provePlacement(query.topic(), heightOf(Catalog.GOVERNANCE_PARTITION))
-                                : null));
+                                : List.of()));
             } else if (request instanceof ToNode.StandingsQuery query) {
                 say(new ToClient.Standings(
                         query.id(),

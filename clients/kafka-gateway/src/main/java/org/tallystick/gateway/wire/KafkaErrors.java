@@ -56,7 +56,7 @@ public final class KafkaErrors {
             case GAP -> Errors.OFFSET_OUT_OF_RANGE;
             case FORBIDDEN, REVOKED, NOT_AUTHENTIC, NO_KEY -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case TOPIC_DIFFERS -> Errors.TOPIC_ALREADY_EXISTS;
-            case TOPIC_NOT_CREATED -> Errors.POLICY_VIOLATION;
+            case TOPIC_NOT_CREATED, TOPIC_NOT_GROWN -> Errors.POLICY_VIOLATION;
             // Of Kafka's errors, this one leaves open whether a write took effect. OVER_QUOTA does not prove that it
             // did not.
             case OVER_QUOTA,

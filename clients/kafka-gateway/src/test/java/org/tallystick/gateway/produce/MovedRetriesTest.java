@@ -23,6 +23,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 
@@ -35,12 +36,9 @@ class MovedRetriesTest implements MovedRetries.Store {
     private static final Duration IDLE = Duration.ofMinutes(15);
     private static final Topic TOPIC = new Topic(
             "orders",
-            1,
-            PARTITIONS,
-            List.of(0),
+            List.of(new Placement("orders", 0, 1, PARTITIONS, List.of(0))),
             1,
             Retention.DEFAULT,
-            false,
             false,
             false,
             "customs",

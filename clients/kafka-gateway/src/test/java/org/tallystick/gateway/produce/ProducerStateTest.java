@@ -11,12 +11,21 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 
 class ProducerStateTest {
     private static final Topic ORDERS = new Topic(
-            "orders", 1, 1, List.of(0), 1, Retention.DEFAULT, false, false, false, "customs", Access.OPEN, false);
+            "orders",
+            List.of(new Placement("orders", 0, 1, 1, List.of(0))),
+            1,
+            Retention.DEFAULT,
+            false,
+            false,
+            "customs",
+            Access.OPEN,
+            false);
 
     /** It has no IDs and nowhere to store runs, so a batch that it tried to send would fail with another error. */
     @SuppressWarnings("NullAway")

@@ -81,15 +81,15 @@ public final class Catalog implements EndedRows.Decisions {
     }
 
     /**
-     * Applies the next certified batch, and returns the topics that it places. Only a checkpoint places any. Until then a
+     * Applies the next certified batch, and returns the placements that it makes final. Only a checkpoint does. Until then a
      * topic's partition IDs may change, so nobody may host, read or write them (P10).
      */
-    public List<Topic> apply(Batch batch) {
+    public List<Placement> apply(Batch batch) {
         return apply(batch, (app, objection) -> {});
     }
 
     /** @param ignored is told who logged each record that has no effect, and why it has none */
-    public List<Topic> apply(Batch batch, BiConsumer<AppId, String> ignored) {
+    public List<Placement> apply(Batch batch, BiConsumer<AppId, String> ignored) {
         if (!head.isFollowedBy(batch.header())) {
             throw new IllegalArgumentException("Governance batch " + batch.height() + " does not follow " + head);
         }
@@ -100,7 +100,9 @@ public final class Catalog implements EndedRows.Decisions {
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint != null) {
             recoveryStatedAt = checkpoint.recovery() > recovery() ? head.height() : recoveryStatedAt;
-            return topicTable.follow(checkpoint, head.height());
+            List<Placement> placed = topicTable.follow(checkpoint, head.height());
+            placed.forEach(publisherRules::onPlaced);
+            return placed;
         }
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
@@ -120,7 +122,10 @@ public final class Catalog implements EndedRows.Decisions {
 
     private @Nullable String apply(byte[] record, AppId app) {
         return switch (record.length == 0 ? 0 : record[0]) {
-            case CreateTopic.TYPE -> parse(record, CreateTopic::read, command -> create(command, app));
+            case CreateTopic.TYPE ->
+                parse(record, CreateTopic::read, command -> carryOut(TopicCreationRules.byApp(command, app, this)));
+            case GrowTopic.TYPE ->
+                parse(record, GrowTopic::read, command -> carryOut(TopicGrowthRules.byApp(command, app, this)));
             case AddGroup.TYPE -> parse(record, AddGroup::read, this::add);
             case OpenMotion.TYPE -> parse(record, OpenMotion::read, decisions::open);
             case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
@@ -209,8 +214,7 @@ public final class Catalog implements EndedRows.Decisions {
         }
     }
 
-    private @Nullable String create(CreateTopic command, AppId app) {
-        ChangeEffect changeEffect = TopicCreationRules.byApp(command, app, this);
+    private static @Nullable String carryOut(ChangeEffect changeEffect) {
         changeEffect.carryOut();
         return changeEffect.objection();
     }
@@ -341,6 +345,16 @@ public final class Catalog implements EndedRows.Decisions {
 
     public Optional<TopicHistory> historyOf(int partition) {
         return topicTable.of(partition);
+    }
+
+    /** The height of the record that created the partition, with its topic or later. It is 0 for the governance log. */
+    public long createdAtHeight(int partition) {
+        return topicTable.createdAtHeight(partition);
+    }
+
+    /** With those that have been granted, and wait for the checkpoint that places them. */
+    public int plannedPartitionCount(Topic topic) {
+        return topicTable.planned(topic).partitionCount();
     }
 
     /** The governance log is kept for ever. */

@@ -10,6 +10,7 @@ public sealed interface Change extends Encodable
         permits ChangeSeat,
                 CreateTopic,
                 DeleteTopic,
+                GrowTopic,
                 SetAccess,
                 SetRetention,
                 SetLevel,
@@ -41,6 +42,7 @@ public sealed interface Change extends Encodable
         return switch (in.peekU16(0) >> 8) {
             case CreateTopic.TYPE -> CreateTopic.read(in);
             case DeleteTopic.TYPE -> DeleteTopic.read(in);
+            case GrowTopic.TYPE -> GrowTopic.read(in);
             case SetAccess.TYPE -> SetAccess.read(in);
             case SetRetention.TYPE -> SetRetention.read(in);
             case SetLevel.TYPE -> SetLevel.read(in);

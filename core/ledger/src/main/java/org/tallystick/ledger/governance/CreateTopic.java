@@ -30,6 +30,7 @@ import org.tallystick.ledger.roster.Roster;
  * @param isEncrypted whether clients seal its records, under keys that its owner hands out in a {@link KeyGrant}. It is off by default,
  *     because a member that loses its authority key then loses the messages too. Turn it on if other members must not read them. See
  *     journal/encrypted-topics.md
+ * @param groups those that take its partitions in turn. If there are none, those with the fewest partitions do
  */
 public record CreateTopic(
         String name,
@@ -40,15 +41,18 @@ public record CreateTopic(
         @Nullable AppSet publishers,
         @Nullable AppSet readers,
         boolean isCompacted,
-        boolean isEncrypted)
+        boolean isEncrypted,
+        List<Integer> groups)
         implements Change {
     public static final int MAX_PARTITIONS = 10_000;
 
     static final int TYPE = 1;
+    static final String SUBJECT = "new partitions";
 
     private static final int CHECKS_SIGNATURES = 1;
     private static final int COMPACTED = 2;
     private static final int ENCRYPTED = 4;
+    private static final int NAMES_GROUPS = 8;
 
     public CreateTopic {
         Names.require(name);
@@ -56,6 +60,33 @@ public record CreateTopic(
                 partitionCount >= 1 && partitionCount <= MAX_PARTITIONS, "a topic needs 1 to 10,000 partitions");
         MalformedException.require(
                 spread >= 1 && spread <= MAX_PARTITIONS, "a topic can spread over 1 to 10,000 groups");
+        groups = NamedGroups.require(groups);
+        MalformedException.require(groups.size() <= partitionCount, "a topic needs a partition for each of its groups");
+        MalformedException.require(
+                groups.isEmpty() || groups.size() == spread, "a topic spreads over just the groups that it names");
+    }
+
+    public CreateTopic(
+            String name,
+            int partitionCount,
+            Retention retention,
+            boolean checksSignatures,
+            int spread,
+            @Nullable AppSet publishers,
+            @Nullable AppSet readers,
+            boolean isCompacted,
+            boolean isEncrypted) {
+        this(
+                name,
+                partitionCount,
+                retention,
+                checksSignatures,
+                spread,
+                publishers,
+                readers,
+                isCompacted,
+                isEncrypted,
+                List.of());
     }
 
     public CreateTopic(
@@ -101,13 +132,38 @@ public record CreateTopic(
                 access.publishers(),
                 access.readers(),
                 isCompacted,
-                isEncrypted);
+                isEncrypted,
+                groups);
     }
 
     /** The same topic, whose messages only its owner and its readers' members can open. */
     public CreateTopic encrypted() {
         return new CreateTopic(
-                name, partitionCount, retention, checksSignatures, spread, publishers, readers, isCompacted, true);
+                name,
+                partitionCount,
+                retention,
+                checksSignatures,
+                spread,
+                publishers,
+                readers,
+                isCompacted,
+                true,
+                groups);
+    }
+
+    /** The same topic, whose partitions go to these groups in turn. */
+    public CreateTopic inGroups(List<Integer> named) {
+        return new CreateTopic(
+                name,
+                partitionCount,
+                retention,
+                checksSignatures,
+                named.size(),
+                publishers,
+                readers,
+                isCompacted,
+                isEncrypted,
+                named);
     }
 
     /** As a client sends it: each list that was left out has the owner's apps alone. */
@@ -147,18 +203,19 @@ public record CreateTopic(
                 && topic.isCompacted() == isCompacted
                 && topic.isEncrypted() == isEncrypted
                 && topic.groups().size() <= spread
+                && (groups.isEmpty() || groups.equals(topic.groups()))
                 && topic.access().equals(accessFor(owner));
     }
 
     /** Two in one motion could each fit, and not both. */
     @Override
     public String subject() {
-        return "a new topic";
+        return SUBJECT;
     }
 
     @Override
     public int level() {
-        return isCompacted || isEncrypted ? FormatLevel.SECOND : retention.level();
+        return isCompacted || isEncrypted || !groups.isEmpty() ? FormatLevel.SECOND : retention.level();
     }
 
     @Override
@@ -172,8 +229,9 @@ public record CreateTopic(
         int partitionCount = in.u32();
         Retention retention = Retention.read(in);
         int flags = in.u8();
-        MalformedException.require(flags <= (CHECKS_SIGNATURES | COMPACTED | ENCRYPTED), "a topic has an unknown flag");
-        return new CreateTopic(
+        MalformedException.require(
+                flags <= (CHECKS_SIGNATURES | COMPACTED | ENCRYPTED | NAMES_GROUPS), "a topic has an unknown flag");
+        var command = new CreateTopic(
                 name,
                 partitionCount,
                 retention,
@@ -182,7 +240,11 @@ public record CreateTopic(
                 in.optional(AppSet::read),
                 AppSet.read(in),
                 (flags & COMPACTED) != 0,
-                (flags & ENCRYPTED) != 0);
+                (flags & ENCRYPTED) != 0,
+                flags >= NAMES_GROUPS ? NamedGroups.read(in) : List.of());
+        MalformedException.require(
+                flags < NAMES_GROUPS || !command.groups.isEmpty(), "a topic's list of groups is empty");
+        return command;
     }
 
     @Override
@@ -193,9 +255,13 @@ public record CreateTopic(
                 .put(retention)
                 .u8((checksSignatures ? CHECKS_SIGNATURES : 0)
                         | (isCompacted ? COMPACTED : 0)
-                        | (isEncrypted ? ENCRYPTED : 0))
+                        | (isEncrypted ? ENCRYPTED : 0)
+                        | (groups.isEmpty() ? 0 : NAMES_GROUPS))
                 .u16(spread)
                 .optional(publishers)
                 .put(loggedReaders());
+        if (!groups.isEmpty()) {
+            NamedGroups.write(groups, out);
+        }
     }
 }

@@ -3,6 +3,7 @@ package org.tallystick.ledger.governance;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -10,7 +11,7 @@ import org.tallystick.ledger.roster.Names;
 
 /**
  * Says which topic a run of partition IDs belongs to, and which group hosts each of them. It never changes, so its proof
- * never goes out of date. A topic that gains partitions would gain another placement.
+ * never goes out of date. A topic that grows gains another placement.
  *
  * @param firstIndex the index in the topic of the partition whose ID is {@code firstPartition}
  * @param groups they take the run's partitions in turn
@@ -38,14 +39,31 @@ public record Placement(
         this(topic, firstIndex, firstPartition, partitionCount, groups, false);
     }
 
-    public static Placement of(Topic created) {
-        return new Placement(
-                created.name(),
-                0,
-                created.firstPartition(),
-                created.partitionCount(),
-                created.groups(),
-                created.isEncrypted());
+    Placement startingAt(int partition) {
+        return new Placement(topic, firstIndex, partition, partitionCount, groups, isEncrypted);
+    }
+
+    /** How many partitions the topic has with this placement and those before it. */
+    public int endIndex() {
+        return firstIndex + partitionCount;
+    }
+
+    /** The exchange-wide IDs of all its partitions. */
+    public IntStream partitions() {
+        return IntStream.range(firstPartition, firstPartition + partitionCount);
+    }
+
+    /** The IDs of those that a group hosts. */
+    public IntStream partitionsIn(int group) {
+        int first = groups.indexOf(group);
+        return first < 0
+                ? IntStream.empty()
+                : IntStream.iterate(firstPartition + first, this::covers, id -> id + groups.size());
+    }
+
+    int countIn(int group) {
+        int first = groups.indexOf(group);
+        return first < 0 ? 0 : (partitionCount - first + groups.size() - 1) / groups.size();
     }
 
     public boolean covers(int partition) {

@@ -106,7 +106,7 @@ public final class Placements {
         int lastPartition = Catalog.GOVERNANCE_PARTITION;
         long statedAt = 0;
         for (Batch batch : log) {
-            for (Topic placed : catalog.apply(batch)) {
+            for (Placement placed : catalog.apply(batch)) {
                 lastPartition = placed.firstPartition();
                 statedAt = batch.height();
             }

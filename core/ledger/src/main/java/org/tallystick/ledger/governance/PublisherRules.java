@@ -38,9 +38,23 @@ public final class PublisherRules {
     private final Map<String, NavigableMap<Long, Integer>> budgets = new HashMap<>();
 
     /** By topic, seat and then height: the rows that a member has added to the budget from its {@link RowStock}. */
-    private final Map<String, Map<Integer, NavigableMap<Long, Integer>>> assigned = new HashMap<>();
+    private final Map<String, Map<Integer, NavigableMap<Long, Assigned>>> assigned = new HashMap<>();
+
+    /** By first partition, those that topics have grown by. */
+    private final NavigableMap<Integer, Growth> growths = new TreeMap<>();
 
     private int partitionsSoFar;
+
+    /** So many rows in each of the partitions that the topic had at the time. Its owner's growth must not draw on a rival's stock (P9). */
+    record Assigned(int rows, int partitionCount) {
+        static final Assigned NONE = new Assigned(0, 0);
+
+        int total() {
+            return rows * partitionCount;
+        }
+    }
+
+    private record Growth(Placement placement, int usualBudget) {}
 
     private static final class Endings {
         private record Run(long lastInstance, long height) {}
@@ -131,10 +145,29 @@ public final class PublisherRules {
                 .getValue();
     }
 
+    /** The same for one partition. Unless a quorum has set the budget, one that was added has what a new topic would have got. */
+    int budgetIn(@Nullable Topic topic, int partition, long height) {
+        Map.Entry<Integer, Growth> nearest = growths.floorEntry(partition);
+        return topic != null
+                        && nearest != null
+                        && nearest.getValue().placement.covers(partition)
+                        && !isSetAt(topic, height)
+                ? nearest.getValue().usualBudget
+                : budget(topic, height);
+    }
+
     /** The same for one member, with the rows that it has assigned. */
-    public int budget(@Nullable Topic topic, int member, long height) {
-        int further = topic == null || isLowered(topic, height) ? 0 : assigned(topic, member, height);
-        return Math.min(Limits.MAX_ROWS_PER_MEMBER, budget(topic, height) + further);
+    public int budget(@Nullable Topic topic, int partition, int member, long height) {
+        int further = 0;
+        if (topic != null && !isLowered(topic, height)) {
+            Assigned last = assigned(topic, member, height);
+            further = topic.indexOf(partition) < last.partitionCount ? last.rows : 0;
+        }
+        return Math.min(Limits.MAX_ROWS_PER_MEMBER, budgetIn(topic, partition, height) + further);
+    }
+
+    private boolean isSetAt(Topic topic, long height) {
+        return Objects.requireNonNull(budgets.get(topic.name())).floorKey(height) > 0;
     }
 
     /** True if a quorum has set the topic's budget below its usual one. */
@@ -142,25 +175,38 @@ public final class PublisherRules {
         return budget(topic, height) < budget(topic, 0);
     }
 
-    int assigned(Topic topic, int member, long height) {
-        NavigableMap<Long, Integer> byHeight =
-                assigned.getOrDefault(topic.name(), Map.of()).get(member);
-        Map.Entry<Long, Integer> last = byHeight == null ? null : byHeight.floorEntry(height);
-        return last == null ? 0 : last.getValue();
+    /** True if a quorum has set it above what any partition gets without a vote. */
+    boolean isRaised(Topic topic) {
+        return isSetAt(topic, NEVER) && budget(topic, NEVER) > LEAST_USUAL_BUDGET;
     }
 
-    void assign(Topic topic, int member, int rows, long height) {
+    Assigned assigned(Topic topic, int member, long height) {
+        NavigableMap<Long, Assigned> byHeight =
+                assigned.getOrDefault(topic.name(), Map.of()).get(member);
+        Map.Entry<Long, Assigned> last = byHeight == null ? null : byHeight.floorEntry(height);
+        return last == null ? Assigned.NONE : last.getValue();
+    }
+
+    void assign(Topic topic, int member, Assigned rows, long height) {
         assigned.computeIfAbsent(topic.name(), any -> new HashMap<>())
                 .computeIfAbsent(member, any -> new TreeMap<>())
                 .put(height, rows);
     }
 
     void onCreated(Topic topic) {
-        partitionsSoFar += topic.partitionCount();
-        setBudget(
-                topic.name(),
-                Math.max(LEAST_USUAL_BUDGET, Math.min(MOST_USUAL_BUDGET, SPARE_ROWS / partitionsSoFar)),
-                0);
+        setBudget(topic.name(), usualBudgetOfNext(topic.partitionCount()), 0);
+    }
+
+    void onPlaced(Placement placement) {
+        if (placement.firstIndex() > 0) {
+            growths.put(
+                    placement.firstPartition(), new Growth(placement, usualBudgetOfNext(placement.partitionCount())));
+        }
+    }
+
+    private int usualBudgetOfNext(int partitionCount) {
+        partitionsSoFar += partitionCount;
+        return Math.max(LEAST_USUAL_BUDGET, Math.min(MOST_USUAL_BUDGET, SPARE_ROWS / partitionsSoFar));
     }
 
     /** One credential gets half, so that a stolen app leaves room for its member's others. */

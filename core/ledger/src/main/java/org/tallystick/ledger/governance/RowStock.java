@@ -43,17 +43,23 @@ public final class RowStock {
         return ROWS - drawnBySeat[member];
     }
 
-    /** The command that doubles the budget of the app's member in the topic, or comes as near to that as the app can. */
-    public Optional<AssignRows> doubling(Topic topic, AppId app) {
+    /**
+     * The command that doubles the budget of the app's member in the topic, or comes as near to that as the app can. For a partition
+     * that was added since the member's last one, it only extends that to the whole topic.
+     */
+    public Optional<AssignRows> doubling(Topic topic, int partition, AppId app) {
         PublisherRules rules = catalog.publisherRules();
-        int more = Math.min(rules.budget(topic, app.member(), Long.MAX_VALUE), mostToAdd(topic, app));
-        return more <= 0
+        PublisherRules.Assigned before = rules.assigned(topic, app.member(), Long.MAX_VALUE);
+        boolean isExtension = before.rows() > 0 && topic.indexOf(partition) >= before.partitionCount();
+        int more = isExtension ? 0 : rules.budget(topic, partition, app.member(), Long.MAX_VALUE);
+        int rows = Math.min(before.rows() + more, mostToAssign(topic, app, before));
+        return rows < before.rows() + (isExtension ? 0 : 1)
                 ? Optional.empty()
-                : Optional.of(new AssignRows(topic.name(), rules.assigned(topic, app.member(), Long.MAX_VALUE) + more));
+                : Optional.of(new AssignRows(topic.name(), rows));
     }
 
     /** In each partition. A quorum that has lowered a topic's budget has the last word on it. */
-    private int mostToAdd(Topic topic, AppId app) {
+    private int mostToAssign(Topic topic, AppId app, PublisherRules.Assigned before) {
         PublisherRules rules = catalog.publisherRules();
         boolean mayPublish =
                 topic.access().of(Right.PUBLISH).includes(catalog.roster().memberName(app.member()), app.name());
@@ -67,8 +73,9 @@ public final class RowStock {
                 rowsLeft(app.member()),
                 ROWS_OF_ONE_APP - drawnByApp.getOrDefault(new Drawer(app.member(), app.name()), 0));
         return Math.min(
-                left / topic.partitionCount(),
-                Limits.MAX_ROWS_PER_MEMBER - rules.budget(topic, app.member(), Long.MAX_VALUE));
+                (left + before.total()) / topic.partitionCount(),
+                Limits.MAX_ROWS_PER_MEMBER
+                        - rules.budgetIn(topic, topic.lastPlacement().firstPartition(), Long.MAX_VALUE));
     }
 
     /** Returns why the command has no effect, or null if it has. */
@@ -78,19 +85,20 @@ public final class RowStock {
         if (topic == null) {
             return "there is no topic '" + command.topic() + "'";
         }
-        int more = command.rows() - catalog.publisherRules().assigned(topic, app.member(), Long.MAX_VALUE);
-        if (more <= 0) {
+        PublisherRules.Assigned before = catalog.publisherRules().assigned(topic, app.member(), Long.MAX_VALUE);
+        var after = new PublisherRules.Assigned(command.rows(), topic.partitionCount());
+        int drawn = after.total() - before.total();
+        if (after.rows() < before.rows() || drawn <= 0) {
             return "the member has assigned as many rows there already";
         }
-        if (app.member() >= catalog.roster().members().size() || more > mostToAdd(topic, app)) {
+        if (app.member() >= catalog.roster().members().size() || after.rows() > mostToAssign(topic, app, before)) {
             return "the app cannot assign so many rows there";
         }
         var drawer = new Drawer(app.member(), app.name());
-        int drawn = more * topic.partitionCount();
         draw(drawer, drawn);
         drawnByTopic.computeIfAbsent(topic.name(), any -> new HashMap<>()).merge(drawer, drawn, Integer::sum);
         catalog.publisherRules()
-                .assign(topic, app.member(), command.rows(), catalog.head().height());
+                .assign(topic, app.member(), after, catalog.head().height());
         return null;
     }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,24 +52,38 @@ public final class TopicCreationRules {
         }
         String member = roster.memberName(app.member());
         String namespace = namespaceOf(command.name(), roster).orElse(member);
-        if (catalog.revocations().heightOf(member, app) != Revocations.NEVER) {
-            return ChangeEffect.impossible(
-                    "the app's credential has been revoked, and only " + member + " can issue another");
-        }
-        if (!namespace.equals(member)) {
+        if (!namespace.equals(member) && !isRevoked(app, catalog)) {
             return ChangeEffect.impossible("the name is in the namespace of " + namespace
                     + ", which can create it. Names that begin with '" + member + ".' are yours");
         }
-        if (!catalog.rules().creatorsOf(member).includes(member, app.name())) {
-            return ChangeEffect.impossible(
-                    member + " does not let its app " + app.name() + " create topics, which its authority can change");
+        String objection = objectionToCreator(app, catalog);
+        if (objection != null) {
+            return ChangeEffect.impossible(objection);
         }
         ChangeEffect changeEffect = forOwner(command, member, catalog);
         if (changeEffect.objection() != null || changeEffect.ownAffairOf() != null) {
             return changeEffect;
         }
-        return ChangeEffect.impossible(excess(command, member, catalog) + ", which "
+        Topic topic = catalog.topicTable()
+                .place(command, member, catalog.head().height())
+                .orElseThrow();
+        return ChangeEffect.impossible(excess(command, topic, catalog.topicTable(), catalog) + ", which "
                 + MotionEffect.of(List.of(), catalog).whoCanGrant() + " can raise");
+    }
+
+    /** Why the app may make no partitions for its member, or null. */
+    static @Nullable String objectionToCreator(AppId app, Catalog catalog) {
+        String member = catalog.roster().memberName(app.member());
+        if (isRevoked(app, catalog)) {
+            return "the app's credential has been revoked, and only " + member + " can issue another";
+        }
+        return catalog.rules().creatorsOf(member).includes(member, app.name())
+                ? null
+                : member + " does not let its app " + app.name() + " create topics, which its authority can change";
+    }
+
+    private static boolean isRevoked(AppId app, Catalog catalog) {
+        return catalog.revocations().heightOf(catalog.roster().memberName(app.member()), app) != Revocations.NEVER;
     }
 
     /**
@@ -88,7 +103,7 @@ public final class TopicCreationRules {
                 String owner = catalog.roster().memberName(app.member());
                 Topic topic =
                         counts.place(command, owner, catalog.head().height()).orElse(null);
-                objection = topic == null ? noRoomFor(command) : excess(command, owner, counts.heldBy(owner), catalog);
+                objection = topic == null ? noRoomFor(command) : excess(command, topic, counts, catalog);
                 if (topic != null && objection == null) {
                     counts.reserve(topic);
                     approved.add(command.name());
@@ -129,6 +144,10 @@ public final class TopicCreationRules {
         if (reservation != null) {
             return ChangeEffect.impossible(reservation);
         }
+        String unknownGroup = NamedGroups.objectionTo(command.groups(), catalog);
+        if (unknownGroup != null) {
+            return ChangeEffect.impossible(unknownGroup);
+        }
         Topic topic = catalog.topicTable()
                 .place(command, owner, catalog.head().height())
                 .orElse(null);
@@ -148,7 +167,7 @@ public final class TopicCreationRules {
         return catalog.withMembers(
                 Stream.concat(access.publishers().members(), access.readers().members()),
                 () -> ChangeEffect.of(
-                        excess(command, owner, catalog) == null ? owner : null,
+                        excess(command, topic, catalog.topicTable(), catalog) == null ? owner : null,
                         List.of(new Difference("topic " + command.name(), null, terms)),
                         () -> {
                             catalog.topicTable().add(topic);
@@ -206,37 +225,36 @@ public final class TopicCreationRules {
         return name.toLowerCase(Locale.ROOT).replace('_', '.').replace('-', '.');
     }
 
-    private static boolean isCommon(CreateTopic command, String owner) {
-        return !command.name().startsWith(owner + ".");
-    }
-
     /** The limit that the topic would break, or null. */
-    private static @Nullable String excess(CreateTopic command, String owner, Catalog catalog) {
-        return excess(command, owner, catalog.topicTable().heldBy(owner), catalog);
+    private static @Nullable String excess(CreateTopic command, Topic topic, TopicTable counts, Catalog catalog) {
+        String owner = topic.owner();
+        TopicTable.Holdings after = counts.heldBy(owner).plusTopic(topic.isCommon());
+        return Stream.of(
+                        excess(Limit.TOPICS, after.topics(), owner, catalog),
+                        excess(Limit.COMMON_TOPICS, topic.isCommon() ? after.commonTopics() : 0, owner, catalog),
+                        excessOfPartitions(after.partitions() + topic.partitionCount(), owner, catalog),
+                        excess(Limit.RETENTION, topic.retention().millis(), owner, catalog),
+                        command.groups().isEmpty()
+                                ? null
+                                : NamedGroups.excess(topic.lastPlacement(), owner, counts, catalog))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
-    private static @Nullable String excess(
-            CreateTopic command, String owner, TopicTable.Holdings held, Catalog catalog) {
-        boolean isCommon = isCommon(command, owner);
-        TopicTable.Holdings after = held.plus(isCommon, command.partitionCount());
-        // All groups draw on the same partition IDs, so beyond this many the shares would add up to more than there are
-        // (P9).
+    /** The same for a member that would have so many partitions in all. */
+    static @Nullable String excessOfPartitions(long partitions, String owner, Catalog catalog) {
+        // P9: all groups draw on the same IDs, so beyond this many the shares would add up to more than there are.
         int groups = Math.min(
                 catalog.roster().groups().size(), TopicTable.IDS_PER_RECOVERY / Catalog.MAX_PARTITIONS_PER_GROUP);
-        for (Limit limit : Limit.values()) {
-            long wanted = switch (limit) {
-                case TOPICS -> after.topics();
-                case COMMON_TOPICS -> isCommon ? after.commonTopics() : 0;
-                case PARTITIONS -> (after.partitions() + groups - 1) / groups;
-                case RETENTION -> command.retention().millis();
-                case MEMBER_RATE, APP_RATE, RETAINED_BYTES, GOVERNANCE_BYTES -> 0;
-            };
-            long allowed = catalog.rules().limit(limit, owner);
-            if (wanted > allowed) {
-                return owner + " would exceed its limit '" + limit.label() + "' of " + limit.describe(allowed)
-                        + (limit == Limit.PARTITIONS ? " (those of deleted topics count)" : "");
-            }
-        }
-        return null;
+        String excess = excess(Limit.PARTITIONS, (partitions + groups - 1) / groups, owner, catalog);
+        return excess == null ? null : excess + " (those of deleted topics count)";
+    }
+
+    private static @Nullable String excess(Limit limit, long wanted, String owner, Catalog catalog) {
+        long allowed = catalog.rules().limit(limit, owner);
+        return wanted <= allowed
+                ? null
+                : owner + " would exceed its limit '" + limit.label() + "' of " + limit.describe(allowed);
     }
 }

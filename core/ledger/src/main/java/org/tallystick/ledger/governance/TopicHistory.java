@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A topic as it stood at each height of the governance log. The catalog's thread adds to it, and any thread may read it. */
@@ -37,6 +38,13 @@ public final class TopicHistory {
     /** False if everyone could publish at every height. */
     public boolean hasRestrictedPublishers() {
         return hasRestrictedPublishers;
+    }
+
+    /** A topic that was deleted before its growth was placed keeps the height of its deletion. */
+    synchronized void grow(Placement placed, long height) {
+        var all = new ArrayList<>(latest().placements());
+        all.add(placed);
+        add(Math.min(height, deletedAtHeight()), latest().withPlacements(all));
     }
 
     synchronized void add(long height, Topic changed) {

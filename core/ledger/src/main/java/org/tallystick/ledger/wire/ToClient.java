@@ -10,6 +10,8 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.GrowTopic;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Limits;
@@ -318,11 +320,55 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
-    /** @param proof null if the node cannot prove the topic, or it is deleted. The governance log then tells */
-    record Placed(long id, @Nullable PlacementProof proof) implements Answer {
+    /** @param proofs of all the topic's placements, by one checkpoint. None if the node cannot prove the topic, or it is deleted */
+    record Placed(long id, List<PlacementProof> proofs) implements Answer {
+        public Placed {
+            int count = 0;
+            for (PlacementProof proof : proofs) {
+                MalformedException.require(
+                        proof.placement().firstIndex() == count
+                                && proof.checkpoint().equals(proofs.get(0).checkpoint()),
+                        "a topic's placements do not follow each other");
+                count = proof.placement().endIndex();
+            }
+        }
+
+        static Placed read(ByteReader in) {
+            long id = in.i64();
+            CertifiedCheckpoint stating = in.optional(CertifiedCheckpoint::read);
+            if (stating == null) {
+                return new Placed(id, List.of());
+            }
+            List<PlacementProof> proofs = in.list(
+                    GrowTopic.MAX_PLACEMENTS,
+                    next -> new PlacementProof(Placement.read(next), InclusionProof.read(next), stating));
+            MalformedException.require(!proofs.isEmpty(), "a topic has no placement");
+            return new Placed(id, proofs);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(40).i64(id).optional(proof);
+            out.u8(40).i64(id).bool(!proofs.isEmpty());
+            if (!proofs.isEmpty()) {
+                out.put(proofs.get(0).checkpoint()).u32(proofs.size());
+                proofs.forEach(proof -> out.put(proof.placement()).put(proof.path()));
+            }
+        }
+    }
+
+    /**
+     * Some topics have grown. A node says so when one does, and on a new connection for all that ever have.
+     *
+     * @param topicBits has the {@link #bitOf} each, which it shares with others
+     */
+    record Grown(long topicBits) implements ToClient {
+        public static long bitOf(String topic) {
+            return 1L << (MerkleTree.leafHash(out -> out.string(topic)).a() >>> 58);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(42).i64(topicBits);
         }
     }
 
@@ -366,8 +412,9 @@ public sealed interface ToClient extends Encodable {
             case 21 -> new ClockReading(in.i64(), in.u64());
             case 22 -> new Missed(in.u8());
             case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
-            case 40 -> new Placed(in.i64(), in.optional(PlacementProof::read));
+            case 40 -> Placed.read(in);
             case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));
+            case 42 -> new Grown(in.i64());
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

@@ -205,6 +205,14 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** Like {@link PlacementQuery}, but the answer has no proofs unless the topic has a placement that begins above this ID. */
+    record GrowthQuery(long id, String topic, int afterPartition) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(42).i64(id).string(topic).u32(afterPartition);
+        }
+    }
+
     /** Asks the node to have its group's members sign their standings over the nonce. Answered by {@link ToClient.Standings}. */
     record StandingsQuery(long id, Digest nonce) implements ToNode {
         @Override
@@ -236,6 +244,7 @@ public sealed interface ToNode extends Encodable {
             case 30 -> new RecoveryQuery(in.i64());
             case 40 -> new PlacementQuery(in.i64(), in.string(Names.MAX_LENGTH));
             case 41 -> new StandingsQuery(in.i64(), Digest.read(in));
+            case 42 -> new GrowthQuery(in.i64(), in.string(Names.MAX_LENGTH), in.u32());
             default -> throw new MalformedException("unknown kind of client request");
         };
     }

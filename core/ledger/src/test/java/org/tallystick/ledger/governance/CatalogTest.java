@@ -55,8 +55,8 @@ class CatalogTest {
                 new CreateTopic("spread", 3, Retention.DEFAULT, false, 9));
 
         assertThat(topics).extracting(Topic::groups).containsExactly(List.of(0), List.of(1), List.of(1, 0));
-        assertThat(topics.get(2).partitionsIn(1)).containsExactly(4, 6);
-        assertThat(topics.get(2).partitionsIn(0)).containsExactly(5);
+        assertThat(topics.get(2).lastPlacement().partitionsIn(1)).containsExactly(4, 6);
+        assertThat(topics.get(2).lastPlacement().partitionsIn(0)).containsExactly(5);
     }
 
     @Test
@@ -152,14 +152,114 @@ class CatalogTest {
         assertThat(stateRecovery(1)).isEmpty();
         assertThat(stateRecovery(2)).isEmpty();
 
-        assertThat(statePlacements()).extracting(Topic::firstPartition).containsExactly(4_000_001, 4_000_004);
+        assertThat(statePlacements()).extracting(Placement::firstPartition).containsExactly(4_000_001, 4_000_004);
         assertThat(IntStream.of(1, 3, 6, 2_000_001, 4_000_001)
                         .filter(id -> catalog.topicOf(id).isPresent()))
                 .containsExactly(1, 4_000_001);
         var tree = new Accumulator();
-        catalog.topics().forEach(topic -> tree.append(MerkleTree.leafHash(Placement.of(topic))));
+        catalog.topics().forEach(topic -> tree.append(MerkleTree.leafHash(topic.lastPlacement())));
         assertThat(catalog.placements().stateIn(checkpoint(), Long.MAX_VALUE))
                 .isEqualTo(checkpoint().stating(3, tree.root()));
+    }
+
+    @Test
+    void aGrowthCountsOnceAndOnlyWhenItIsPlaced() {
+        apply(new CreateTopic("member-0.orders", 2), new CreateTopic("between", 3));
+        catalog.apply(batchOf(
+                new GrowTopic("member-0.orders", 5),
+                new GrowTopic("member-0.orders", 5),
+                new GrowTopic("member-0.orders", 4)));
+        long askedAt = catalog.head().height();
+
+        assertThat(catalog.topic("member-0.orders").orElseThrow().partitionCount())
+                .isEqualTo(2);
+        assertThat(catalog.topicOf(6)).isEmpty();
+        assertThat(statePlacements()).containsExactly(new Placement("member-0.orders", 2, 6, 3, List.of(0)));
+
+        Topic grown = catalog.topicOf(8).orElseThrow();
+        assertThat(IntStream.range(0, grown.partitionCount()).map(grown::partitionId))
+                .containsExactly(1, 2, 6, 7, 8);
+        assertThat(IntStream.of(2, 3, 6).map(grown::indexOf)).containsExactly(1, -1, 2);
+        assertThat(catalog.createdAtHeight(6)).isEqualTo(askedAt);
+        assertThat(catalog.topics()).extracting(Topic::name).containsExactly("member-0.orders", "between");
+    }
+
+    @Test
+    void aRecoveryRenumbersAGrowthThatIsNotPlaced() {
+        apply(new CreateTopic("member-0.old", 2));
+        catalog.apply(batchOf(
+                new GrowTopic("member-0.old", 3),
+                new CreateTopic("member-0.new", 2),
+                new GrowTopic("member-0.new", 4)));
+
+        stateRecovery(1);
+
+        assertThat(statePlacements())
+                .extracting(Placement::firstPartition)
+                .containsExactly(2_000_001, 2_000_002, 2_000_004);
+        assertThat(catalog.topics()).extracting(Topic::partitionCount).containsExactly(3, 4);
+        assertThat(catalog.isLost(3)).isTrue();
+    }
+
+    @Test
+    void anAppGrowsOnlyWhatIsItsMembersOwnAffair() {
+        apply(
+                new CreateTopic("shared", 1).with(Access.OPEN),
+                new CreateTopic("private", 1).ownedBy("member-0"),
+                new CreateTopic("member-0.registers", 8),
+                new CreateTopic("member-0.wide", 9_000));
+        var ignored = new ArrayList<String>();
+
+        catalog.apply(
+                batchOf(
+                        new GrowTopic("shared", 2),
+                        new GrowTopic("member-0.registers", 9),
+                        new GrowTopic("private", 2, List.of(1)),
+                        new GrowTopic("private", 9_000),
+                        new GrowTopic("private", 2)),
+                (app, why) -> ignored.add(why));
+
+        assertThat(ignored)
+                .zipSatisfy(
+                        List.of("common name", "register", "no group 1", "limit 'partitions'"),
+                        (why, part) -> assertThat(why).contains(part));
+        assertThat(statePlacements()).extracting(Placement::topic).containsExactly("private");
+        var rival = new AppId(1, "admin", PrivateKeys.generate(random).publicKeys());
+        assertThat(TopicGrowthRules.byApp(new GrowTopic("private", 3), rival, catalog)
+                        .objection())
+                .contains("belongs to member-0");
+    }
+
+    @Test
+    void growthMultipliesNeitherAGenerousBudgetNorAssignedRows() {
+        apply(new CreateTopic("member-0.small", 1));
+        apply(new AssignRows("member-0.small", 50));
+        apply(new GrowTopic("member-0.small", 1000));
+        Topic topic = catalog.topic("member-0.small").orElseThrow();
+        PublisherRules rules = catalog.publisherRules();
+        var app = new AppId(0, "admin", PrivateKeys.generate(random).publicKeys());
+
+        assertThat(rules.budget(topic, 1, 0, Long.MAX_VALUE)).isEqualTo(PublisherRules.MOST_USUAL_BUDGET + 50);
+        assertThat(rules.budget(topic, 2, 0, Long.MAX_VALUE)).isEqualTo(PublisherRules.LEAST_USUAL_BUDGET);
+        assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS - 50);
+
+        apply(catalog.rowStock().doubling(topic, 2, app).orElseThrow());
+
+        assertThat(rules.budget(topic, 2, 0, Long.MAX_VALUE)).isEqualTo(PublisherRules.LEAST_USUAL_BUDGET + 50);
+        assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS - 50 * 1000);
+    }
+
+    @Test
+    void partitionsGoToTheGroupsThatAreNamedWithinTheMembersShareOfEach() {
+        apply(new AddGroup(signed(1, newGroup())));
+        apply(
+                new CreateTopic("member-0.a", 9_000).inGroups(List.of(1)),
+                new CreateTopic("member-0.b", 9_000).inGroups(List.of(1)));
+        apply(new GrowTopic("member-0.a", 9_001), new GrowTopic("member-0.a", 9_003, List.of(0, 1)));
+
+        Topic topic = catalog.topic("member-0.a").orElseThrow();
+        assertThat(IntStream.of(0, 9_000, 9_001, 9_002).map(topic::groupOf)).containsExactly(1, 1, 0, 1);
+        assertThat(catalog.topic("member-0.b")).isEmpty();
     }
 
     @Test
@@ -190,15 +290,15 @@ class CatalogTest {
                 .isEqualTo(32_768 / 64);
     }
 
-    private List<Topic> stateRecovery(int number) {
+    private List<Placement> stateRecovery(int number) {
         return state(checkpoint().afterRecovery(number));
     }
 
-    private List<Topic> statePlacements() {
+    private List<Placement> statePlacements() {
         return state(catalog.placements().stateIn(checkpoint(), catalog.head().height()));
     }
 
-    private List<Topic> state(Checkpoint checkpoint) {
+    private List<Placement> state(Checkpoint checkpoint) {
         return catalog.apply(
                 Batch.checkpointAfter(catalog.head(), 0, 0, 0, catalog.head().height(), checkpoint));
     }
@@ -235,9 +335,12 @@ class CatalogTest {
                 new AssignRows("wide", 1),
                 new AssignRows("none", 1));
 
-        assertThat(catalog.publisherRules().budget(topic, 0, before)).isEqualTo(64);
-        assertThat(catalog.publisherRules().budget(topic, 0, before + 1)).isEqualTo(128);
-        assertThat(catalog.publisherRules().budget(topic, 1, before + 1)).isEqualTo(64);
+        assertThat(catalog.publisherRules().budget(topic, topic.firstPartition(), 0, before))
+                .isEqualTo(64);
+        assertThat(catalog.publisherRules().budget(topic, topic.firstPartition(), 0, before + 1))
+                .isEqualTo(128);
+        assertThat(catalog.publisherRules().budget(topic, topic.firstPartition(), 1, before + 1))
+                .isEqualTo(64);
         assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS - 64 * 512);
     }
 
@@ -252,7 +355,8 @@ class CatalogTest {
             Slice slice = sliceOf("app-" + app, new AssignRows("wide", app * quarter));
             catalog.apply(Batch.after(catalog.head(), 0, 0, 0, 0, List.of(slice)));
         }
-        assertThat(catalog.publisherRules().budget(topic, 0, Long.MAX_VALUE)).isEqualTo(64 + 4 * quarter);
+        assertThat(catalog.publisherRules().budget(topic, topic.firstPartition(), 0, Long.MAX_VALUE))
+                .isEqualTo(64 + 4 * quarter);
         assertThat(catalog.rowStock().rowsLeft(0)).isZero();
 
         new DeleteTopic("wide").effectOn(catalog).carryOut();
@@ -273,7 +377,8 @@ class CatalogTest {
         apply(new AssignRows("lowered", 2), new AssignRows("closed", 2));
 
         assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS - 1);
-        assertThat(catalog.publisherRules().budget(lowered, 0, Long.MAX_VALUE)).isEqualTo(6);
+        assertThat(catalog.publisherRules().budget(lowered, lowered.firstPartition(), 0, Long.MAX_VALUE))
+                .isEqualTo(6);
     }
 
     @Test
@@ -287,7 +392,9 @@ class CatalogTest {
 
     private List<Topic> apply(Encodable... commands) {
         catalog.apply(batchOf(commands));
-        return statePlacements();
+        return statePlacements().stream()
+                .map(placed -> catalog.topicOf(placed.firstPartition()).orElseThrow())
+                .toList();
     }
 
     private Batch batchOf(Encodable... commands) {

@@ -94,6 +94,10 @@ final class ClientLies extends LieFamily {
         }
         return switch (answer) {
             case ToClient.Deliver deliver -> falsify(deliver);
+            case ToClient.Grown _ when liar.tells(Lie.GROWTH_HIDDEN) -> List.of();
+            case ToClient.Placed(long id, var proofs)
+            when proofs.size() > 1 && liar.tells(Lie.GROWTH_HIDDEN) ->
+                List.of(new ToClient.Placed(id, proofs.subList(0, 1)));
             case ToClient.Logged _ when liar.tells(Lie.ACKNOWLEDGEMENT_WITHHELD) -> List.of();
             default -> {
                 ToClient told = falsified(answer);

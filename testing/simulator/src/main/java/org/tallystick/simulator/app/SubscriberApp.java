@@ -28,20 +28,41 @@ public final class SubscriberApp implements SimulatedApp {
     private final AppAudit audit;
     private final SimulatedMembers.App identity;
     private final ClientOptions options;
-    private final Topic topic;
+    private final boolean followsGrowth;
+    private final Topic created;
     private final Map<Integer, Position> positions = new HashMap<>();
     private final Map<Integer, ChainHead> pins = new HashMap<>();
     private final List<Message> received = new ArrayList<>();
     private AppProcess process;
 
     public SubscriberApp(GroupContext context, SimulatedMembers.App identity, ClientOptions options, Topic topic) {
+        this(context, identity, options, topic, false);
+    }
+
+    /** @param followsGrowth whether it subscribes to the whole topic, and seeks only where it has a position */
+    public SubscriberApp(
+            GroupContext context,
+            SimulatedMembers.App identity,
+            ClientOptions options,
+            Topic topic,
+            boolean followsGrowth) {
         this.context = context;
         this.audit = context.checker().apps();
         this.identity = identity;
         this.options = options;
-        this.topic = topic;
+        this.created = topic;
+        this.followsGrowth = followsGrowth;
         process = new AppProcess(context, identity, options);
         subscribe();
+    }
+
+    private Topic topic() {
+        return followsGrowth
+                ? context.checker()
+                        .placedTopic(created.name())
+                        .filter(latest -> latest.startsWith(created))
+                        .orElse(created)
+                : created;
     }
 
     private void subscribe() {
@@ -53,7 +74,7 @@ public final class SubscriberApp implements SimulatedApp {
                 long expected = nextOffset(index);
                 ChainHead pinned = pins.put(index, message.positionAfter().batch());
                 context.world().after(0, () -> {
-                    audit.onDelivered(topic.partitionId(index), expected, message);
+                    audit.onDelivered(topic().partitionId(index), expected, message);
                     audit.requireOneBranch(pinned, message, run.startedAtMicros());
                 });
                 positions.put(index, message.positionAfter());
@@ -70,7 +91,7 @@ public final class SubscriberApp implements SimulatedApp {
             public void onGap(Gap gap) {
                 int index = gap.topicPartition().partition();
                 long expected = nextOffset(index);
-                context.world().after(0, () -> audit.onGap(topic.partitionId(index), expected, gap));
+                context.world().after(0, () -> audit.onGap(topic().partitionId(index), expected, gap));
                 positions.put(index, gap.resumeAt());
                 pins.remove(index);
             }
@@ -82,8 +103,18 @@ public final class SubscriberApp implements SimulatedApp {
         };
         run.use(client -> {
             var subscriber = client.newSubscriber(handler);
-            for (int index = 0; index < topic.partitionCount(); index++) {
-                var partition = new TopicPartition(topic.name(), index);
+            if (followsGrowth) {
+                run.whenDone(
+                        subscriber.subscribe(created.name(), Start.beginning()),
+                        _ -> {},
+                        error -> onFailure(run, error));
+            }
+            for (int index = 0; index < topic().partitionCount(); index++) {
+                if (followsGrowth && !positions.containsKey(index)) {
+                    pins.remove(index);
+                    continue;
+                }
+                var partition = new TopicPartition(topic().name(), index);
                 run.whenDone(subscriber.seek(partition, startOf(index)), _ -> {}, error -> onFailure(run, error));
             }
         });
@@ -97,7 +128,7 @@ public final class SubscriberApp implements SimulatedApp {
         }
         Position position = error.position().orElseThrow();
         int index = position.topicPartition().partition();
-        audit.onDiverged(topic.partitionId(index), position);
+        audit.onDiverged(topic().partitionId(index), position);
         if (run.equals(process)) {
             positions.remove(index);
             restart();
@@ -144,8 +175,8 @@ public final class SubscriberApp implements SimulatedApp {
 
     @Override
     public Optional<String> unfinished() {
-        for (int index = 0; index < topic.partitionCount(); index++) {
-            int partition = topic.partitionId(index);
+        for (int index = 0; index < topic().partitionCount(); index++) {
+            int partition = topic().partitionId(index);
             ChainHead pinned = pins.get(index);
             if (pinned != null && context.messageRecord().isLost(pinned.hash())) {
                 return Optional.of(process + " is not told that it has read a lost batch of partition " + partition);

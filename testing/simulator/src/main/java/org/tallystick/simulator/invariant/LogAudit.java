@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -33,7 +34,7 @@ final class LogAudit {
     private final Map<Lane, SliceHeader> latest = new HashMap<>();
     private final Roster founding;
     private Catalog catalog;
-    private final Map<String, Long> placedAt = new HashMap<>();
+    private final Map<Placement, Long> placedAt = new HashMap<>();
     private long latestDateAllowed;
 
     /** On any branch, since a base may name a height that its recovery has lost. */
@@ -49,7 +50,7 @@ final class LogAudit {
 
     int groupOf(int partition) {
         return catalog.topicOf(partition)
-                .map(topic -> topic.groupOf(partition - topic.firstPartition()))
+                .map(topic -> topic.groupOf(topic.indexOf(partition)))
                 .orElse(0);
     }
 
@@ -58,7 +59,7 @@ final class LogAudit {
     }
 
     Optional<Topic> placedTopic(String name) {
-        return catalog.topic(name).filter(_ -> placedAt.containsKey(name));
+        return catalog.topic(name).filter(topic -> placedAt.containsKey(topic.lastPlacement()));
     }
 
     int groups() {
@@ -67,7 +68,7 @@ final class LogAudit {
 
     long placedAt(int partition) {
         return catalog.topicOf(partition)
-                .map(topic -> placedAt.getOrDefault(topic.name(), Long.MAX_VALUE))
+                .map(topic -> placedAt.getOrDefault(topic.placementOf(topic.indexOf(partition)), Long.MAX_VALUE))
                 .orElse(0L);
     }
 
@@ -127,7 +128,7 @@ final class LogAudit {
     }
 
     private void follow(Batch governance) {
-        catalog.apply(governance).forEach(topic -> placedAt.put(topic.name(), governance.height()));
+        catalog.apply(governance).forEach(placement -> placedAt.put(placement, governance.height()));
         highestGovernance = Math.max(highestGovernance, governance.height());
     }
 

@@ -3,6 +3,7 @@ package org.tallystick.client.engine.metadata;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ final class NoLaterKeyCheck {
             Consumer<ClientException> failed) {
         this.scheduler = scheduler;
         this.topics = topics;
-        this.groups = topic.groups();
+        this.groups = new ArrayList<>(topic.groups());
         this.watch = watch;
         this.outcome = outcome;
         this.failed = failed;
@@ -68,6 +69,10 @@ final class NoLaterKeyCheck {
     }
 
     void startWith(int group) {
+        if (!groups.contains(group)) {
+            // The topic has grown into it.
+            groups.add(group);
+        }
         nextIndex = groups.indexOf(group);
         groupsLeft = groups.size();
         askNextGroup();

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
@@ -19,7 +18,7 @@ final class PlacementFetcher {
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
-    private final Map<Question, List<Consumer<@Nullable PlacementProof>>> open = new HashMap<>(0);
+    private final Map<Question, List<Consumer<List<PlacementProof>>>> open = new HashMap<>(0);
 
     PlacementFetcher(Scheduler scheduler, TrustedRoster trusted) {
         this.scheduler = scheduler;
@@ -27,13 +26,13 @@ final class PlacementFetcher {
     }
 
     /**
-     * Calls back with a verified proof, or with null.
+     * Calls back with verified proofs of its placements, or with none.
      *
      * @param recovery the last of group 0 that the member names
      */
-    void fetch(Link link, String topic, int recovery, Consumer<@Nullable PlacementProof> then) {
+    void fetch(Link link, String topic, int recovery, Consumer<List<PlacementProof>> then) {
         var question = new Question(link, topic);
-        List<Consumer<@Nullable PlacementProof>> askers = open.computeIfAbsent(question, any -> new ArrayList<>(1));
+        List<Consumer<List<PlacementProof>>> askers = open.computeIfAbsent(question, any -> new ArrayList<>(1));
         askers.add(then);
         if (askers.size() > 1) {
             return;
@@ -42,9 +41,11 @@ final class PlacementFetcher {
             open.remove(question);
             // If the link ends or the proof is false, the next member in use is asked.
             if (answer != null) {
-                PlacementProof proof =
-                        answer instanceof ToClient.Placed placed ? trusted.verify(placed, topic, recovery) : null;
-                askers.forEach(asker -> scheduler.later(() -> asker.accept(proof)));
+                List<PlacementProof> proofs =
+                        answer instanceof ToClient.Placed placed && trusted.verify(placed, topic, recovery)
+                                ? placed.proofs()
+                                : List.of();
+                askers.forEach(asker -> scheduler.later(() -> asker.accept(proofs)));
             }
         });
     }

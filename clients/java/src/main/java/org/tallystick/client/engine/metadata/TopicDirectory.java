@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +26,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicLayout;
@@ -44,9 +46,14 @@ public final class TopicDirectory {
      * @param proofEpoch the earliest that the checkpoint which places the topic may be of
      * @param takesUnconfirmed see {@link #isUnconfirmed}
      * @param needsTerms whether only a whole {@link Topic} will do
+     * @param afterPartition it looks for a placement above this ID, until a quorum has shown that there is none
      */
-    private record Wanted(int proofEpoch, boolean takesUnconfirmed, boolean needsTerms) {
+    private record Wanted(int proofEpoch, boolean takesUnconfirmed, boolean needsTerms, int afterPartition) {
         static final Wanted FOR_READING = new Wanted(0, true, false);
+
+        Wanted(int proofEpoch, boolean takesUnconfirmed, boolean needsTerms) {
+            this(proofEpoch, takesUnconfirmed, needsTerms, 0);
+        }
 
         static Wanted provenSince(int epoch) {
             return new Wanted(epoch, false, false);
@@ -63,6 +70,7 @@ public final class TopicDirectory {
     public final GovernanceReader governance;
     public final DenialChecker denials;
     public final KeyHolder keyHolder;
+    public final GrowthWatch growth;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -71,7 +79,7 @@ public final class TopicDirectory {
     private final ReceiptFactory receipts;
     private final PlacementFetcher placements;
     private final Map<String, TopicLayout> used = new HashMap<>(2);
-    private final Set<TopicLayout.Bare> everUsed = new HashSet<>(2);
+    private final Set<Placement> everUsed = new HashSet<>(2);
     /** The first partitions of topics that a recovery has lost. A new topic may take such a one's name, so that is looked up again. */
     private final Set<Integer> lost = new HashSet<>(0);
 
@@ -91,6 +99,7 @@ public final class TopicDirectory {
     /** The following group that is asked first: drawn at random, and then the last that has helped. 0 until it is drawn. */
     private int firstFollower;
 
+    private int revision;
     private boolean isClosed;
 
     public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, KeyHolder keyHolder) {
@@ -104,6 +113,52 @@ public final class TopicDirectory {
         this.lossCheck = new LostDecisionsCheck(scheduler, trusted, routes.main(GroupTree.ROOT), this::learnKept);
         this.receipts = new ReceiptFactory(trusted);
         this.placements = new PlacementFetcher(scheduler, trusted);
+        this.growth = new GrowthWatch(scheduler, trusted, this);
+        routes.whenGrown(growth::onNotice);
+    }
+
+    /** It changes whenever a topic in use grows or is lost. */
+    public int revision() {
+        return revision;
+    }
+
+    /** The topic with all the partitions that the client has learnt of since. */
+    public TopicLayout grown(TopicLayout topic) {
+        TopicLayout latest = used.get(topic.name());
+        return latest != null && latest.partitionCount() > topic.partitionCount() && latest.startsWith(topic)
+                ? topic.withPlacements(latest.placements())
+                : topic;
+    }
+
+    Set<String> namesInUse() {
+        return used.keySet();
+    }
+
+    /** Takes verified proofs of all a topic's placements, unless they are not what the one in use has grown into. */
+    boolean grow(List<PlacementProof> proofs) {
+        TopicLayout shown = layoutOf(proofs);
+        TopicLayout known = used.get(shown.name());
+        if (known == null || isLost(known) || !shown.startsWith(known)) {
+            return false;
+        }
+        proofs.forEach(receipts::learn);
+        use(known.withPlacements(shown.placements()));
+        return true;
+    }
+
+    private static TopicLayout layoutOf(List<PlacementProof> proofs) {
+        return new TopicLayout.Bare(
+                proofs.stream().map(PlacementProof::placement).toList());
+    }
+
+    /** Reads the governance log until the topic has a placement above this ID, or a quorum has shown that it has none. */
+    void findGrowth(String name, int afterPartition, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        if (isClosed) {
+            scheduler.later(() -> failed.accept(ClientException.closed()));
+        } else {
+            new Search(name, routes.requestDeadline(), new Wanted(0, false, true, afterPartition), found, failed)
+                    .start();
+        }
     }
 
     public @Nullable TopicLayout known(String name) {
@@ -137,20 +192,29 @@ public final class TopicDirectory {
 
     /** True for a topic that {@link #findKept} took from an unconfirmed log, until {@link #find} has found the same. */
     public boolean isUnconfirmed(TopicLayout topic) {
-        return !everUsed.contains(TopicLayout.Bare.of(topic));
+        return !everUsed.containsAll(topic.placements());
     }
 
+    /** A topic that has lost only a growth is found again without that. */
     private void onLost(int partition) {
+        revision++;
         used.values().stream()
-                .filter(topic -> partition >= topic.firstPartition()
-                        && partition < topic.firstPartition() + topic.partitionCount())
+                .filter(topic -> topic.indexOf(partition) >= 0)
                 .forEach(topic -> lost.add(topic.firstPartition()));
     }
 
     private @Nullable TopicLayout known(String name, int proofEpoch) {
         TopicLayout topic = used.get(name);
-        PlacementProof proof = topic == null || isLost(topic) ? null : receipts.proofOf(topic.firstPartition());
-        return proof != null && proof.epoch() >= proofEpoch ? topic : null;
+        if (topic == null || isLost(topic)) {
+            return null;
+        }
+        for (Placement placement : topic.placements()) {
+            PlacementProof proof = receipts.proofOf(placement.firstPartition());
+            if (proof == null || proof.epoch() < proofEpoch) {
+                return null;
+            }
+        }
+        return topic;
     }
 
     /**
@@ -174,6 +238,7 @@ public final class TopicDirectory {
                                         () -> {
                                             if (keysOf(topic).isLost()) {
                                                 lost.add(topic.firstPartition());
+                                                revision++;
                                                 findForPublishing(name, found, failed);
                                             } else {
                                                 found.accept(topic);
@@ -233,6 +298,7 @@ public final class TopicDirectory {
             Consumer<TopicLayout> onKept = topic -> {
                 if (topic.firstPartition() != shown.firstPartition()) {
                     lost.add(shown.firstPartition());
+                    revision++;
                 }
                 if (isSure) {
                     confirmed.put(topic.firstPartition(), recovery);
@@ -274,15 +340,18 @@ public final class TopicDirectory {
     /** Like {@link #findKept}, for one partition and within the time that a request may take. Its topic is never unconfirmed. */
     public void locate(TopicPartition name, Consumer<Place> found, Consumer<ClientException> failed) {
         int index = name.partition();
+        Consumer<TopicLayout> place =
+                topic -> found.accept(new Place(name, topic.partitionId(index), topic.groupOf(index)));
         findKept(
                 name.topic(),
                 routes.requestDeadline(),
                 Wanted.provenSince(0),
-                topic -> {
+                shown -> {
+                    TopicLayout topic = grown(shown);
                     if (index < topic.partitionCount()) {
-                        found.accept(new Place(name, topic.partitionId(index), topic.groupOf(index)));
+                        place.accept(topic);
                     } else {
-                        failed.accept(noSuchPartition(topic, index));
+                        growth.awaitPartition(name.topic(), index, place, failed);
                     }
                 },
                 failed);
@@ -333,6 +402,7 @@ public final class TopicDirectory {
         private final Consumer<ClientException> failed;
         private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
         private final Scheduler.Alarm nextFollower = scheduler.alarm(this::askNextFollower);
+        private int afterPartition;
         private int lastFollower;
         private boolean hasAskedRoot;
         private boolean isOver;
@@ -345,12 +415,14 @@ public final class TopicDirectory {
                 Consumer<ClientException> failed) {
             this.name = name;
             this.proofEpoch = wanted.proofEpoch;
+            this.afterPartition = wanted.afterPartition;
             this.deadlineMicros = deadlineMicros;
             this.ifUnconfirmed = wanted.takesUnconfirmed ? catalog -> conclude(catalog, true) : null;
             TopicLayout before = used.get(name);
             this.isLayoutEnough = !wanted.needsTerms
                     && keyHolder.expectationOf(name).isEmpty()
-                    && (before == null || !before.isEncrypted());
+                    && (before == null
+                            || (!before.isEncrypted() && before.placements().size() == 1));
             this.found = found;
             this.failed = failed;
         }
@@ -437,6 +509,7 @@ public final class TopicDirectory {
                     deadlineMicros,
                     assurance == Assurance.QUORUM ? shortcutIn(GroupTree.ROOT) : null,
                     (catalog, isConfirmed) -> {
+                        afterPartition = 0;
                         if (catalog.topic(name).isEmpty()) {
                             fail(missing(name, catalog));
                         } else if (!conclude(catalog)) {
@@ -454,16 +527,15 @@ public final class TopicDirectory {
                 return null;
             }
             return (link, whenDone) ->
-                    placements.fetch(link, name, group == GroupTree.ROOT ? link.recovery() : 0, proof -> {
-                        if (proof != null
-                                && proof.epoch() >= proofEpoch
-                                && !proof.placement().isEncrypted()
-                                && !lost.contains(proof.placement().firstPartition())
+                    placements.fetch(link, name, group == GroupTree.ROOT ? link.recovery() : 0, proofs -> {
+                        TopicLayout topic = layoutOf(proofs);
+                        if (!proofs.isEmpty()
+                                && proofs.get(0).epoch() >= proofEpoch
+                                && !topic.isEncrypted()
+                                && !isLost(topic)
                                 && end()) {
-                            TopicLayout topic = TopicLayout.Bare.of(proof.placement());
-                            receipts.learn(proof);
-                            use(topic);
-                            found.accept(topic);
+                            proofs.forEach(receipts::learn);
+                            found.accept(use(grown(topic)));
                         }
                         whenDone.run();
                     });
@@ -472,7 +544,9 @@ public final class TopicDirectory {
         private boolean isAnsweredBy(Catalog catalog) {
             return isOver
                     || catalog.topic(name)
-                            .filter(topic -> catalog.placements().canProve(topic.firstPartition(), proofEpoch))
+                            .filter(topic -> topic.lastPlacement().firstPartition() > afterPartition)
+                            .filter(topic -> catalog.placements()
+                                    .canProve(topic.lastPlacement().firstPartition(), proofEpoch))
                             // The client takes no added group from an unconfirmed log.
                             .filter(topic -> topic.groups().stream()
                                     .allMatch(group ->
@@ -492,10 +566,8 @@ public final class TopicDirectory {
                 if (objection == null) {
                     if (isUnconfirmed) {
                         useUnconfirmed(topic, catalog);
-                    } else {
-                        use(topic, catalog);
                     }
-                    found.accept(topic);
+                    found.accept(isUnconfirmed ? topic : use(topic, catalog));
 
                 } else {
                     failed.accept(new ClientException(
@@ -562,21 +634,28 @@ public final class TopicDirectory {
     }
 
     /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
-    private void use(Topic topic, Catalog catalog) {
+    private TopicLayout use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
-        use(topic);
         if (topic.isEncrypted()) {
             keyWatches
                     .computeIfAbsent(NameAndId.of(topic), any -> new KeyWatch(scheduler, this, topic, catalog, false))
                     .learn(catalog);
         }
+        // A copy of the log that lags takes no partition away. One that shows a growth to be lost does.
+        TopicLayout grown = grown(topic);
+        return use(isLost(grown) || catalog.isLost(grown.lastPlacement().firstPartition()) ? topic : grown);
     }
 
-    private void use(TopicLayout topic) {
-        used.put(topic.name(), topic);
-        everUsed.add(TopicLayout.Bare.of(topic));
+    private TopicLayout use(TopicLayout topic) {
+        TopicLayout before = used.put(topic.name(), topic);
+        everUsed.addAll(topic.placements());
         lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
+        if (before == null || !before.placements().equals(topic.placements())) {
+            revision++;
+            growth.onLayout(topic, before != null && topic.startsWith(before));
+        }
+        return topic;
     }
 
     /** P5: only the owner can sign a grant, so a reader may take keys from a log that may be forged. A publisher never does. */

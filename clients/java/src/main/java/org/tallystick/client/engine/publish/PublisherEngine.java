@@ -5,10 +5,13 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -46,12 +49,14 @@ public final class PublisherEngine {
     private final SendResults results;
     private final Map<Integer, Sender> sendersByGroup = new TreeMap<>();
     private final Map<String, Deque<PendingMessage>> awaitingTopic = new TreeMap<>();
+    private final Set<PendingMessage> awaitingPartition = new LinkedHashSet<>(0);
     private final Consumer<PublisherEngine> onClosed;
     private @Nullable ClientException stoppedBy;
 
     /** Most publishers keep to one topic, and so are spared three look-ups. No earlier message still waits for it. */
     private @Nullable TopicLayout lastTopic;
 
+    private int lastRevision;
     private @Nullable Sender lastSender;
     private int lastGroup;
     private int stickyChoice;
@@ -109,16 +114,21 @@ public final class PublisherEngine {
         results.add(message);
         if (message.isPinned() && ids.areRenewed()) {
             results.fail(message, noFixedId());
-            return message.receipt;
+        } else {
+            dispatch(message);
         }
+        return message.receipt;
+    }
+
+    private void dispatch(PendingMessage message) {
         if (stoppedBy == null
                 && lastTopic != null
                 && lastTopic.name().equals(message.topic)
-                && !topics.isLost(lastTopic)
+                && lastRevision == topics.revision()
                 && (!lastTopic.isEncrypted() || mayGoAtOnce(lastTopic))) {
 
             assign(lastTopic, message);
-            return message.receipt;
+            return;
         }
         TopicLayout topic = topics.known(message.topic);
         if (stoppedBy != null) {
@@ -129,9 +139,9 @@ public final class PublisherEngine {
             message.withdrawal = waiting::remove;
         } else {
             lastTopic = topic;
+            lastRevision = topics.revision();
             assign(topic, message);
         }
-        return message.receipt;
     }
 
     private boolean mayGoAtOnce(TopicLayout topic) {
@@ -174,7 +184,7 @@ public final class PublisherEngine {
                 topic -> {
                     awaitingTopic.remove(name);
                     for (PendingMessage message; (message = waiting.poll()) != null; ) {
-                        assign(topic, message);
+                        assign(topics.grown(topic), message);
                     }
                 },
                 error -> {
@@ -191,7 +201,12 @@ public final class PublisherEngine {
                 });
     }
 
+    /** P4: a message is given its partition once, so no growth can make a resend go to another. */
     private void assign(TopicLayout topic, PendingMessage message) {
+        if (message.partition != null && message.partition >= topic.partitionCount()) {
+            awaitPartition(message, message.partition);
+            return;
+        }
         TopicKeys keys = null;
         if (topic.isEncrypted()) {
             // Every message of a topic passes here before a sender has it, so none leaves unsealed.
@@ -209,16 +224,29 @@ public final class PublisherEngine {
         }
         int index =
                 message.partition != null ? message.partition : choiceFor(message.key, keys) % topic.partitionCount();
-        if (index < topic.partitionCount()) {
-            int group = topic.groupOf(index);
-            if (lastSender == null || group != lastGroup) {
-                lastSender = sender(group);
-                lastGroup = group;
-            }
-            lastSender.add(topic.partitionId(index), message);
-        } else {
-            results.fail(message, TopicDirectory.noSuchPartition(topic, index));
+        int group = topic.groupOf(index);
+        if (lastSender == null || group != lastGroup) {
+            lastSender = sender(group);
+            lastGroup = group;
         }
+        lastSender.add(topic.partitionId(index), message);
+    }
+
+    /** The topic may have grown. Its other partitions take messages meanwhile. */
+    private void awaitPartition(PendingMessage message, int index) {
+        awaitingPartition.add(message);
+        BooleanSupplier cancel = topics.growth.awaitPartition(
+                message.topic,
+                index,
+                grown -> {
+                    awaitingPartition.remove(message);
+                    dispatch(message);
+                },
+                error -> {
+                    awaitingPartition.remove(message);
+                    results.fail(message, error);
+                });
+        message.withdrawal = any -> awaitingPartition.remove(message) && cancel.getAsBoolean();
     }
 
     private int choiceFor(byte @Nullable [] key, @Nullable TopicKeys keys) {
@@ -315,6 +343,11 @@ public final class PublisherEngine {
     private void stop(ClientException error) {
         stoppedBy = error;
         awaitingTopic.values().forEach(waiting -> results.failAll(waiting, error));
+        for (PendingMessage message : List.copyOf(awaitingPartition)) {
+            if (message.withdrawal.test(message)) {
+                results.fail(message, error);
+            }
+        }
         sendersByGroup.values().forEach(sender -> sender.failQueued(error));
     }
 

@@ -108,6 +108,10 @@ public final class Link implements Network.Receiver {
         check.setIn(RETRY_MICROS);
     }
 
+    public int group() {
+        return route.group;
+    }
+
     /** Null until the connection is open. */
     public @Nullable Standing standing() {
         return standing;
@@ -361,6 +365,10 @@ public final class Link implements Network.Receiver {
                 return;
             }
             InvalidProofException.check(standing != null, "it did not begin by stating its standing");
+            if (message instanceof ToClient.Grown grown) {
+                route.onGrown(this, grown);
+                return;
+            }
             if (message instanceof ToClient.Missed missed) {
                 if (scheduler.now() - warnedAtMicros >= RETRY_MICROS && route.onMissed(this, missed.member())) {
                     warnedAtMicros = scheduler.now();

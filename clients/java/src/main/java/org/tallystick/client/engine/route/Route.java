@@ -524,6 +524,10 @@ public final class Route {
         }
     }
 
+    void onGrown(Link link, ToClient.Grown notice) {
+        routes.onGrown.accept(link, notice);
+    }
+
     void onMessage(Link link, ToClient message) throws InvalidProofException {
         for (RouteUser user : users) {
             user.onMessage(link, message);

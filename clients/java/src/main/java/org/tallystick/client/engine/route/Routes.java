@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientOptions;
@@ -13,6 +14,7 @@ import org.tallystick.client.model.MemberListener;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.SignaturePurpose;
+import org.tallystick.ledger.wire.ToClient;
 
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
 public final class Routes {
@@ -30,6 +32,7 @@ public final class Routes {
     private final Map<Integer, Route> mainByGroup = new TreeMap<>();
     private final List<Route> all = new ArrayList<>(1);
     private final List<Route> takenByReaders = new ArrayList<>();
+    BiConsumer<Link, ToClient.Grown> onGrown = (link, notice) -> {};
     private boolean isOffline;
     private long lastId;
 
@@ -50,6 +53,11 @@ public final class Routes {
     /** By when a request of the application that starts now must be answered. */
     public long requestDeadline() {
         return scheduler.now() + requestTimeoutMicros;
+    }
+
+    /** Names who hears these notices, from any link of any route. */
+    public void whenGrown(BiConsumer<Link, ToClient.Grown> listener) {
+        onGrown = listener;
     }
 
     boolean isOffline() {

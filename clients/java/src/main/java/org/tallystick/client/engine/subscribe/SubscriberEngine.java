@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -59,6 +60,9 @@ public final class SubscriberEngine {
             @Nullable ClientException error,
             long cameAtMicros) {}
 
+    /** A topic that is read as a whole, as far as its partitions have been opened, and where a further one starts. */
+    private record Followed(TopicLayout topic, Function<TopicPartition, Start> startOf) {}
+
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Routes routes;
@@ -69,6 +73,15 @@ public final class SubscriberEngine {
     private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
     private final Map<String, TopicLayout> openedTopics = new HashMap<>(2);
+    private final Map<String, Followed> followed = new HashMap<>(2);
+    private final Consumer<TopicLayout> onLayout = this::onLayout;
+
+    /** By topic, the last call to {@link #subscribe}, while it waits for a quorum. */
+    private final Map<String, Object> subscribing = new HashMap<>(0);
+
+    /** For each seek to a partition that may have been added lately, what ends it. */
+    private final Map<TopicPartition, Runnable> awaitingPartition = new LinkedHashMap<>(0);
+
     private final Set<TopicPartition> paused = new HashSet<>();
     private final Set<String> topicsBeingConfirmed = new HashSet<>(0);
 
@@ -105,21 +118,121 @@ public final class SubscriberEngine {
         this.handler = handler;
         this.drain = scheduler.deferred(this::drain);
         this.onClosed = onClosed;
+        topics.growth.add(onLayout);
     }
 
-    /** Reads every partition of a topic. The future completes once the start is fixed. */
+    /**
+     * Reads every partition of a topic. The future completes once the start is fixed. A partition that is added later is read from
+     * its beginning, or from the same time.
+     */
     public CompletableFuture<Void> subscribe(String topic, Start start) {
+        return start(topic, found -> {
+            CompletableFuture<Void> fixed = openFrom(found, 0, start);
+            if (start != Start.Landmark.END && start != Start.Landmark.LATEST_CHECKPOINT) {
+                follow(
+                        found,
+                        added -> start instanceof Start.Time time ? Start.time(time.timeMillis()) : Start.beginning());
+                return fixed;
+            }
+            // A member that hid an earlier growth would otherwise have its partitions' history passed off as news.
+            var whole = new CompletableFuture<TopicLayout>();
+            Object call = new Object();
+            followed.remove(topic);
+            subscribing.put(topic, call);
+            fixed.thenRun(() -> topics.growth.confirm(found, whole::complete));
+            return whole.thenCompose(all -> {
+                if (!subscribing.remove(topic, call) || !isReading(topic)) {
+                    return CompletableFuture.completedFuture(null);
+                }
+                CompletableFuture<Void> rest = openFrom(all, found.partitionCount(), start);
+                follow(all, added -> Start.beginning());
+                return rest;
+            });
+        });
+    }
 
-        return start(topic, found -> IntStream.range(0, found.partitionCount()), start);
+    /** Partitions that were not known at first keep any start that the application has given them meanwhile. */
+    private CompletableFuture<Void> openFrom(TopicLayout topic, int firstIndex, Start start) {
+        return CompletableFuture.allOf(IntStream.range(firstIndex, topic.partitionCount())
+                .filter(index -> firstIndex == 0 || !isSought(topic, index))
+                .mapToObj(index -> open(topic, index, start, RecoveryCheck::start))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Opens each partition that the topic has beyond this layout, now or later, for as long as any of the topic is read. */
+    public void follow(TopicLayout topic, Function<TopicPartition, Start> startOf) {
+        subscribing.remove(topic.name());
+        followed.put(topic.name(), new Followed(topic, startOf));
+        openWhatIsNew(topics.grown(topic));
+    }
+
+    private void onLayout(TopicLayout latest) {
+        openedTopics.computeIfPresent(
+                latest.name(), (name, opened) -> opened.firstPartition() == latest.firstPartition() ? latest : opened);
+        openWhatIsNew(latest);
+    }
+
+    /** A partition that a recovery has lost ends with an error, and is not exchanged for a later one of its index behind the application's back. */
+    private void openWhatIsNew(TopicLayout latest) {
+        Followed before = followed.get(latest.name());
+        if (before == null
+                || before.topic.firstPartition() != latest.firstPartition()
+                || before.topic.startsWith(latest)
+                || !isReading(latest.name())) {
+            return;
+        }
+        followed.put(latest.name(), new Followed(latest, before.startOf));
+        for (int index = 0; index < latest.partitionCount(); index++) {
+            if (before.topic.indexOf(latest.partitionId(index)) < 0 && !isSought(latest, index)) {
+                open(
+                        latest,
+                        index,
+                        before.startOf.apply(new TopicPartition(latest.name(), index)),
+                        RecoveryCheck::start);
+            }
+        }
+    }
+
+    private boolean isReading(String topic) {
+        return !isClosed
+                && assignments.keySet().stream().anyMatch(name -> name.topic().equals(topic));
+    }
+
+    private boolean isSought(TopicLayout topic, int index) {
+        var name = new TopicPartition(topic.name(), index);
+        return awaitingPartition.containsKey(name) || assignments.containsKey(name);
     }
 
     /** Reads one partition from here, whether or not it was being read. Nothing from before reaches the handler. */
     public CompletableFuture<Void> seek(TopicPartition partition, Start start) {
-
-        return start(partition.topic(), found -> IntStream.of(partition.partition()), start);
+        int index = partition.partition();
+        return start(partition.topic(), found -> {
+            if (index < found.partitionCount()) {
+                return open(found, index, start, RecoveryCheck::start);
+            }
+            retire(partition);
+            var fixed = new CompletableFuture<Void>();
+            BooleanSupplier cancel = topics.growth.awaitPartition(
+                    partition.topic(),
+                    index,
+                    grown -> {
+                        awaitingPartition.remove(partition);
+                        open(grown, index, start, RecoveryCheck::start).thenRun(() -> fixed.complete(null));
+                    },
+                    error -> {
+                        awaitingPartition.remove(partition);
+                        fixed.completeExceptionally(error);
+                    });
+            awaitingPartition.put(partition, () -> {
+                if (cancel.getAsBoolean()) {
+                    fixed.complete(null);
+                }
+            });
+            return fixed;
+        });
     }
 
-    private CompletableFuture<Void> start(String name, Function<TopicLayout, IntStream> indexes, Start start) {
+    private CompletableFuture<Void> start(String name, Function<TopicLayout, CompletableFuture<Void>> open) {
         if (isClosed) {
             return CompletableFuture.failedFuture(ClientException.closed());
         }
@@ -132,17 +245,18 @@ public final class SubscriberEngine {
                 handler.onError(error);
             }
         });
-        withTopic(name, onError, topic -> {
-            var starts = new ArrayList<CompletableFuture<Void>>();
-            try {
-                indexes.apply(topic).forEach(index -> starts.add(open(topic, index, start, RecoveryCheck::start)));
-            } catch (ClientException error) {
-                onError.accept(error);
-                return;
-            }
-            CompletableFuture.allOf(starts.toArray(CompletableFuture<?>[]::new))
-                    .thenRun(() -> scheduler.complete(result, null));
-        });
+        withTopic(
+                name,
+                onError,
+                topic -> open.apply(topics.grown(topic)).whenComplete((fixed, error) -> {
+                    if (error instanceof ClientException refusal) {
+                        onError.accept(refusal);
+                    } else if (error != null) {
+                        result.completeExceptionally(error);
+                    } else {
+                        scheduler.complete(result, null);
+                    }
+                }));
         return result;
     }
 
@@ -176,9 +290,6 @@ public final class SubscriberEngine {
 
     private CompletableFuture<Void> open(
             TopicLayout topic, int index, Start start, BiConsumer<RecoveryCheck, Assignment> begin) {
-        if (index >= topic.partitionCount()) {
-            throw TopicDirectory.noSuchPartition(topic, index);
-        }
         var name = new TopicPartition(topic.name(), index);
         int partition = topic.partitionId(index);
         Assignment previous = assignments.get(name);
@@ -362,6 +473,10 @@ public final class SubscriberEngine {
     }
 
     private void retire(TopicPartition name) {
+        Runnable endSeek = awaitingPartition.remove(name);
+        if (endSeek != null) {
+            endSeek.run();
+        }
         Assignment assignment = assignments.remove(name);
         if (assignment != null) {
             assignment.isRetired = true;
@@ -605,6 +720,7 @@ public final class SubscriberEngine {
         isClosed = true;
         assignments.values().forEach(assignment -> assignment.isRetired = true);
         awaitingTopic.clear();
+        topics.growth.remove(onLayout);
         backlog.clear();
         for (Fetcher fetcher : fetchersByGroup.values()) {
             fetcher.close();
@@ -612,6 +728,7 @@ public final class SubscriberEngine {
         }
         fetchersByGroup.clear();
         unfinished.values().forEach(result -> scheduler.fail(result, ClientException.closed()));
+        List.copyOf(awaitingPartition.keySet()).forEach(this::retire);
         onClosed.accept(this);
     }
 }

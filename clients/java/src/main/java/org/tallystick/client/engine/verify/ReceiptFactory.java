@@ -35,14 +35,15 @@ public final class ReceiptFactory {
         this.trusted = trusted;
     }
 
-    /** Keeps the catalog's proof of the topic, if it has one and that rests on later keys than the one in hand. */
+    /** Keeps the catalog's proofs of the topic, if it has them and they rest on later keys than those in hand. */
     public void learn(Topic topic, Catalog catalog) {
-        PlacementProof held = proofOf(topic.firstPartition());
-        if (catalog.placements().canProve(topic.firstPartition(), held == null ? 0 : held.epoch() + 1)) {
-            catalog.placements()
-                    .prove(topic.firstPartition())
-                    .ifPresent(proof -> byFirstPartition.put(proof.placement().firstPartition(), proof));
-            last = null;
+        for (Placement placement : topic.placements()) {
+            int partition = placement.firstPartition();
+            PlacementProof held = proofOf(partition);
+            if (catalog.placements().canProve(partition, held == null ? 0 : held.epoch() + 1)) {
+                catalog.placements().prove(partition).ifPresent(proof -> byFirstPartition.put(partition, proof));
+                last = null;
+            }
         }
     }
 

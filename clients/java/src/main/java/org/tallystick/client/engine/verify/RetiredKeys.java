@@ -51,8 +51,8 @@ public final class RetiredKeys {
         } else if (message instanceof ToClient.FinalSequence last) {
             return last.proof() != null && vouchFor(last.proof().checkpoint().batch());
         } else if (message instanceof ToClient.Placed placed) {
-            return placed.proof() != null
-                    && vouchFor(placed.proof().checkpoint().batch());
+            return !placed.proofs().isEmpty()
+                    && vouchFor(placed.proofs().get(0).checkpoint().batch());
         } else if (message instanceof ToClient.RecoveryProof shown) {
             SignedRecovery recovery = shown.proof();
             return recovery != null

@@ -13,6 +13,7 @@ import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.LeafVotes;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
@@ -39,8 +40,8 @@ public final class TrustedRoster {
     private final ProofCache proofs;
     private final UnaryOperator<Roster> latest;
     private final Consumer<Roster> onGroupsAdded;
-    private final NavigableMap<Integer, TopicLayout> topicsByFirstPartition = new TreeMap<>();
-    private final NavigableMap<Integer, TopicLayout> unconfirmedTopics = new TreeMap<>();
+    private final NavigableMap<Integer, Placement> topicsByFirstPartition = new TreeMap<>();
+    private final NavigableMap<Integer, Placement> unconfirmedTopics = new TreeMap<>();
     private final Map<Integer, RecoveryBases> recoveryByGroup = new HashMap<>(0);
     private Roster roster;
     private Verifier verifier;
@@ -105,13 +106,13 @@ public final class TrustedRoster {
 
     /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
     public void learnHosts(TopicLayout topic) {
-        topicsByFirstPartition.put(topic.firstPartition(), topic);
+        topic.placements().forEach(placement -> topicsByFirstPartition.put(placement.firstPartition(), placement));
         Arrays.fill(hostsFound, 0);
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
     public void learnUnconfirmedHosts(TopicLayout topic) {
-        unconfirmedTopics.put(topic.firstPartition(), topic);
+        topic.placements().forEach(placement -> unconfirmedTopics.put(placement.firstPartition(), placement));
     }
 
     /**
@@ -135,14 +136,11 @@ public final class TrustedRoster {
         return confirmed >= 0 ? confirmed : hostAmong(unconfirmedTopics, partition);
     }
 
-    private static int hostAmong(NavigableMap<Integer, TopicLayout> topics, int partition) {
-        Map.Entry<Integer, TopicLayout> nearest = topics.floorEntry(partition);
-        if (nearest == null) {
-            return -1;
-        }
-        TopicLayout topic = nearest.getValue();
-        int index = partition - topic.firstPartition();
-        return index < topic.partitionCount() ? topic.groupOf(index) : -1;
+    private static int hostAmong(NavigableMap<Integer, Placement> topics, int partition) {
+        Map.Entry<Integer, Placement> nearest = topics.floorEntry(partition);
+        return nearest != null && nearest.getValue().covers(partition)
+                ? nearest.getValue().groupOf(partition)
+                : -1;
     }
 
     /** Follows a later recovery of the group if the authorities have signed it. No number of members' words would do (P2, P6). */
@@ -180,29 +178,27 @@ public final class TrustedRoster {
     }
 
     /**
-     * P10: checks the proof of one topic. Returns null if the topic takes a replay of the governance log: if the proof rests on a retired
+     * P10: checks the proof of one topic. Returns false if the topic takes a replay of the governance log: if the proof rests on a retired
      * key, is from before a recovery, or names a group that the roster lacks.
      *
      * @param recovery the last of group 0 that the proof's sender names
      */
-    public @Nullable PlacementProof verify(ToClient.Placed shown, String topic, int recovery)
-            throws InvalidProofException {
-        PlacementProof proof = shown.proof();
-        if (proof == null || retiredKeys.vouchFor(shown, GroupTree.ROOT)) {
-            return null;
+    public boolean verify(ToClient.Placed shown, String topic, int recovery) throws InvalidProofException {
+        if (shown.proofs().isEmpty() || retiredKeys.vouchFor(shown, GroupTree.ROOT)) {
+            return false;
         }
-        InvalidProofException.check(proof.placement().topic().equals(topic), "the proof is for another topic");
-        proof.verify(verifier);
-        CertifiedHeader stating = proof.checkpoint().batch();
+        for (PlacementProof proof : shown.proofs()) {
+            InvalidProofException.check(proof.placement().topic().equals(topic), "the proof is for another topic");
+            proof.verify(verifier);
+        }
+        CertifiedHeader stating = shown.proofs().get(0).checkpoint().batch();
         boolean isKept = LeaderSchedule.recoveryOf(viewOf(stating))
                         >= Math.max(recovery, recoveryOf(GroupTree.ROOT).number())
                 && !mayBeLost(stating.certificate());
         return isKept
-                        && proof.placement().firstIndex() == 0
-                        && proof.placement().groups().stream()
-                                .allMatch(group -> group < roster.groups().size())
-                ? proof
-                : null;
+                && shown.proofs().stream()
+                        .flatMap(proof -> proof.placement().groups().stream())
+                        .allMatch(group -> group < roster.groups().size());
     }
 
     /** See {@link RetiredKeys} for why that matters. */

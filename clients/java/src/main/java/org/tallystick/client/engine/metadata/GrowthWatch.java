@@ -1,0 +1,257 @@
+package org.tallystick.client.engine.metadata;
+
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.ledger.governance.TopicLayout;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * Learns of the partitions that are added to the topics in use. Every node tells each of its connections which topics have grown, and is
+ * then asked for the proof. A client at work holds connections to f + 1 members, so no liars can hide a growth from it. One whose
+ * topics never grow sends nothing for this, and has no timer.
+ */
+public final class GrowthWatch {
+    /** What one connection has announced, and the topics that it has yet to be asked about. */
+    private static final class Informant {
+        final Link link;
+        final Set<String> unasked = new TreeSet<>();
+        final Set<String> postponed = new HashSet<>(0);
+        long topicBits;
+        boolean isBusy;
+
+        Informant(Link link) {
+            this.link = link;
+        }
+
+        boolean names(String topic) {
+            return !link.isClosed() && (topicBits & ToClient.Grown.bitOf(topic)) != 0;
+        }
+    }
+
+    /** Somebody waits for a topic to have a partition. Two waits are never the same one. */
+    private static final class Wait {
+        final int index;
+        final Consumer<TopicLayout> found;
+        final Consumer<ClientException> failed;
+
+        Wait(int index, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+            this.index = index;
+            this.found = found;
+            this.failed = failed;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final TopicDirectory topics;
+    private final Map<Link, Informant> informants = new LinkedHashMap<>(0);
+    private final List<Consumer<TopicLayout>> listeners = new ArrayList<>(0);
+
+    /** A topic has an entry while the governance log is being read for it. */
+    private final Map<String, Set<Wait>> waits = new HashMap<>(0);
+
+    GrowthWatch(Scheduler scheduler, TrustedRoster trusted, TopicDirectory topics) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.topics = topics;
+    }
+
+    /** The listener gets each topic whose layout is new to the client. */
+    public void add(Consumer<TopicLayout> listener) {
+        listeners.add(listener);
+    }
+
+    public void remove(Consumer<TopicLayout> listener) {
+        listeners.remove(listener);
+    }
+
+    void onNotice(Link from, ToClient.Grown notice) {
+        informants.keySet().removeIf(Link::isClosed);
+        Informant informant = informants.computeIfAbsent(from, Informant::new);
+        informant.topicBits |= notice.topicBits();
+        for (String topic : topics.namesInUse()) {
+            if ((notice.topicBits() & ToClient.Grown.bitOf(topic)) != 0) {
+                informant.unasked.add(topic);
+            }
+        }
+        askNext(informant);
+    }
+
+    /** @param isGrowth false if it is not what an earlier layout has grown into. Its one source may then have left a placement out */
+    void onLayout(TopicLayout topic, boolean isGrowth) {
+        for (Informant informant : informants.values()) {
+            if (!isGrowth && informant.names(topic.name())) {
+                informant.unasked.add(topic.name());
+                askNext(informant);
+            }
+        }
+        Set<Wait> waiting = waits.getOrDefault(topic.name(), Set.of());
+        for (Wait wait : List.copyOf(waiting)) {
+            if (wait.index < topic.partitionCount() && waiting.remove(wait)) {
+                wait.found.accept(topic);
+            }
+        }
+        List.copyOf(listeners).forEach(listener -> listener.accept(topic));
+    }
+
+    /** One question at a time, so that a client with many topics holds up no other on that link. */
+    private void askNext(Informant informant) {
+        if (informant.isBusy || informant.unasked.isEmpty() || informant.link.isClosed()) {
+            return;
+        }
+        String topic = informant.unasked.iterator().next();
+        informant.unasked.remove(topic);
+        informant.isBusy = true;
+        informant.link.askPastTheGate(questionAbout(topic), answer -> {
+            if (answer instanceof ToClient.Placed shown) {
+                take(informant.link, topic, shown, () -> askLaterIfUnmatched(informant, topic, shown));
+            } else if (answer instanceof ToClient.Failed failed && failed.problem() != QueryError.FORBIDDEN) {
+                askLater(informant, topic, RETRY_MICROS);
+            }
+            informant.isBusy = false;
+            askNext(informant);
+        });
+    }
+
+    private LongFunction<ToNode> questionAbout(String topic) {
+        return id -> new ToNode.GrowthQuery(id, topic, lastPlacedAt(topic));
+    }
+
+    /** IDs only rise, also across a recovery, which may lose a growth and give its indexes to another. */
+    private int lastPlacedAt(String topic) {
+        TopicLayout known = topics.known(topic);
+        return known == null ? 0 : known.lastPlacement().firstPartition();
+    }
+
+    /** Too few members may have answered, or the member may serve a lost log. */
+    private void askLaterIfUnmatched(Informant informant, String topic, ToClient.Placed shown) {
+        if (isNews(topic, shown)) {
+            askLater(informant, topic, TIMEOUT_MICROS);
+        }
+    }
+
+    private void askLater(Informant informant, String topic, long delayMicros) {
+        if (informant.postponed.add(topic)) {
+            scheduler
+                    .alarm(() -> {
+                        informant.postponed.remove(topic);
+                        informant.unasked.add(topic);
+                        askNext(informant);
+                    })
+                    .setIn(delayMicros);
+        }
+    }
+
+    private boolean isNews(String topic, ToClient.Placed shown) {
+        return shown.proofs().stream().anyMatch(proof -> proof.placement().firstPartition() > lastPlacedAt(topic));
+    }
+
+    /** The governance log decides where the proof alone cannot: after a change of keys or a recovery, and in a group that is new. */
+    private void take(Link from, String topic, ToClient.Placed shown, Runnable whenDone) throws InvalidProofException {
+        if (!isNews(topic, shown)
+                || (trusted.verify(shown, topic, from.group() == GroupTree.ROOT ? from.recovery() : 0)
+                        && topics.grow(shown.proofs()))) {
+            whenDone.run();
+        } else {
+            // No index is that high, so the wait ends when the log has no more.
+            awaitPartition(topic, Integer.MAX_VALUE, grown -> {}, error -> whenDone.run());
+        }
+    }
+
+    /**
+     * Calls back with all the partitions that the topic had at this call, as far as a quorum answers. Call it just after a quorum has
+     * answered something else: if none of those has named the topic, it has not grown, and nobody is asked.
+     */
+    public void confirm(TopicLayout topic, Consumer<TopicLayout> then) {
+        if (informants.values().stream().noneMatch(informant -> informant.names(topic.name()))) {
+            then.accept(topics.grown(topic));
+            return;
+        }
+        Route route = topics.routeTo(topic.groupOf(0));
+        var taken = new ArrayList<CompletableFuture<Void>>();
+        QuorumQuery.run(
+                route,
+                questionAbout(topic.name()),
+                (member, answer) -> {
+                    if (answer instanceof ToClient.Placed shown) {
+                        var done = new CompletableFuture<Void>();
+                        take(route.linkTo(member), topic.name(), shown, () -> done.complete(null));
+                        taken.add(done);
+                    }
+                    return answer instanceof ToClient.Placed;
+                },
+                route.members.quorum(),
+                answers -> CompletableFuture.allOf(taken.toArray(CompletableFuture<?>[]::new))
+                        .thenRun(() -> scheduler.later(() -> then.accept(topics.grown(topic)))));
+    }
+
+    /**
+     * For a partition beyond those that the client knows. It fails once a quorum of group 0 has shown that the topic does not have it.
+     * {@code found} is called at the moment when the client learns of the partition, so no later use of it comes first.
+     *
+     * @return ends the wait, and tells whether it was still open
+     */
+    public BooleanSupplier awaitPartition(
+            String topic, int index, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        var wait = new Wait(index, found, failed);
+        boolean isFirst = !waits.containsKey(topic);
+        Set<Wait> waiting = waits.computeIfAbsent(topic, any -> new LinkedHashSet<>());
+        waiting.add(wait);
+        if (isFirst) {
+            readLog(topic, waiting);
+        }
+        return () -> waiting.remove(wait);
+    }
+
+    private void readLog(String topic, Set<Wait> waiting) {
+        // A wait that begins later may be for a growth that follows these answers.
+        List<Wait> covered = List.copyOf(waiting);
+        int before = lastPlacedAt(topic);
+        Consumer<@Nullable IntFunction<ClientException>> end = errorFor -> {
+            for (Wait wait : covered) {
+                if (errorFor != null && waiting.remove(wait)) {
+                    wait.failed.accept(errorFor.apply(wait.index));
+                }
+            }
+            if (waiting.isEmpty()) {
+                waits.remove(topic);
+            } else {
+                readLog(topic, waiting);
+            }
+        };
+        topics.findGrowth(
+                topic,
+                before,
+                latest -> end.accept(
+                        latest.lastPlacement().firstPartition() > before
+                                ? null
+                                : index -> TopicDirectory.noSuchPartition(latest, index)),
+                error -> end.accept(index -> error));
+    }
+}
