@@ -1,6 +1,5 @@
 package org.tallystick.node;
 
-import org.tallystick.ledger.governance.Placement;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,7 @@ import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.ChainHead;
