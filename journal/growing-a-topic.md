@@ -40,3 +40,8 @@ and assigned rows reach it only with the member's next command, which its client
 
 A new topic is in the catalog before its checkpoint, and clients wait for that. A growth enters its topic only with the checkpoint. Otherwise a look-up of a topic that had worked for years would wait
 whenever group 0 stopped between the two.
+
+## In the simulator
+
+`--growth`, which one mixed seed in four draws, has a quorum grow plain and encrypted topics during the storm, also into other groups. The liars drop the notices and cut the proofs short, and subscribers are told of nothing.
+Its first 50 mixed seeds had 259 growths and 475 such lies, and found no fault.

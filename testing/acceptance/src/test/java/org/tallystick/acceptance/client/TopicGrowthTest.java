@@ -63,12 +63,14 @@ class TopicGrowthTest {
 
     private static List<String> read(Subscriber subscriber, int count) {
         var texts = new ArrayList<String>();
-        for (List<Message> more;
-                !(more = subscriber.poll(Duration.ofMillis(texts.size() < count ? 60_000 : 300))).isEmpty(); ) {
+        while (true) {
+            List<Message> more = subscriber.poll(Duration.ofMillis(texts.size() < count ? 60_000 : 300));
+            if (more.isEmpty()) {
+                return texts;
+            }
             more.forEach(
                     message -> texts.add(new String(Objects.requireNonNull(message.value()), StandardCharsets.UTF_8)));
         }
-        return texts;
     }
 
     @Test
