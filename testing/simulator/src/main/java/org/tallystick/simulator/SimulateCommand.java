@@ -92,6 +92,10 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--secrets", description = "Add an encrypted topic, and change its readers during the faults.")
     private boolean hasSecrets;
 
+    // Turn it on after a change to the catalog, or to how clients find topics. See journal/growing-a-topic.md.
+    @Option(names = "--growth", description = "Add partitions to topics during the faults.")
+    private boolean hasGrowth;
+
     // Turn it on after a change to cold history, the store's reads or catching up. See journal/cold-history.md for what
     // it has found.
     @Option(names = "--cold", description = "Move history to object stores within seconds, and let those fail too.")
@@ -176,6 +180,7 @@ public final class SimulateCommand implements Callable<Integer> {
             case RECOVERIES -> recovers;
             case LOSSES -> losesBatches;
             case SECRETS -> hasSecrets;
+            case GROWTH -> hasGrowth;
             case COLD -> goesCold;
         };
     }

@@ -22,6 +22,10 @@ public enum Variant {
     LOSSES,
     /** With {@link RandomSecrets}, one topic is encrypted, and its readers change during the storm. */
     SECRETS,
+
+    /** Topics gain partitions during the storm, also in other groups, and subscribers must find those by themselves. */
+    GROWTH,
+
     /** With {@link RandomColdHistory}, most members move history to object stores within seconds, and those fail too. */
     COLD
 }
