@@ -16,6 +16,7 @@ import org.tallystick.consensus.catchup.GovernanceFetcher;
 import org.tallystick.consensus.catchup.LockExchange;
 import org.tallystick.consensus.catchup.LostGovernance;
 import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
+import org.tallystick.consensus.catchup.ResumePoints;
 import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
 import org.tallystick.consensus.core.Core;
@@ -26,7 +27,6 @@ import org.tallystick.consensus.core.PeerStatus;
 import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.core.Vetoes;
 import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Effects;
@@ -411,14 +411,8 @@ public final class Replica {
         peers.get(member).onProposalWaited(micros, clock.now);
     }
 
-    /** An answer to {@link Effects#findResumePoint}. It is null if cold history has none. */
-    public void onResumePoint(int partition, @Nullable ResumePoint point) {
-        catchUp.resumePoints().onAnswer(partition, point);
-    }
-
-    /** The other answer: cold history could not be reached. */
-    public void onResumePointUnknown(int partition) {
-        catchUp.resumePoints().onFailure(partition);
+    public ResumePoints resumePoints() {
+        return catchUp.resumePoints();
     }
 
     /** Evidence that a client has brought, or that this node kept before its start. */

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.durable.ColdReadException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.ledger.wire.QueryError;
 
 /**

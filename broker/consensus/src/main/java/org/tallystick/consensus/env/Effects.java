@@ -47,10 +47,7 @@ public interface Effects {
     /** Answers a peer with {@code HistoryServer.answer}, away from the replica's thread. May be dropped. */
     void serveHistory(int member, HistoryQuery query);
 
-    /**
-     * Looks in this node's cold history, and then calls {@code Replica.onResumePoint} or {@code onResumePointUnknown}. Returns false,
-     * and calls neither, if the node keeps none.
-     */
+    /** Looks in this node's cold history, and then tells {@code Replica.resumePoints}. Returns false if the node keeps none. */
     default boolean findResumePoint(int partition) {
         return false;
     }

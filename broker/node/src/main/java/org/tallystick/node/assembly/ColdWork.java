@@ -55,7 +55,7 @@ public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
     void findResumePoint(int partition, ReplicaQueue inbox) {
         reads.execute(() -> history.findResumePoint(
                 partition,
-                point -> inbox.add(replica -> replica.onResumePoint(partition, point)),
-                () -> inbox.add(replica -> replica.onResumePointUnknown(partition))));
+                point -> inbox.add(replica -> replica.resumePoints().onAnswer(partition, point)),
+                () -> inbox.add(replica -> replica.resumePoints().onFailure(partition))));
     }
 }

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.Queue;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.consensus.catchup.HistoryServer;
-import org.tallystick.consensus.durable.ColdReadException;
+import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.node.work.Worker;
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
@@ -115,7 +116,8 @@ class ColdHistoryTest {
             int sent = 0;
             try (TallyClient app = TallyClient.connect(files.issue(0, "app"), ClientOptions.DEFAULT)) {
                 // The limit by size is never reached. It brings a checkpoint for every 25 MiB.
-                Wait.on(app.createTopic("bulk", 1, new Retention(Retention.UNLIMITED, 400L * Limits.MIB), Access.OPEN));
+                Wait.on(app.createTopic(
+                        "bulk", 1, new Retention(Retention.UNLIMITED, 400L * Limits.MIB, 3_600_000), Access.OPEN));
                 Publisher publisher = app.newPublisher(
                         PublisherOptions.DEFAULT.withInstance(1).withDeliveryTimeout(null));
                 while (sent < 120 * Limits.MIB / MESSAGE_BYTES) {

@@ -77,6 +77,7 @@ class FormatHashesTest {
                                 "org.tallystick.ledger",
                                 "org.tallystick.transport",
                                 "org.tallystick.client.model",
+                                "org.tallystick.cold.segment",
                                 "org.tallystick.consensus.durable",
                                 "org.tallystick.consensus.message",
                                 "org.tallystick.consensus.recovery")

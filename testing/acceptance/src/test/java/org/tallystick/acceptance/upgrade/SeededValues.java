@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.PackedHeights;
@@ -99,6 +100,7 @@ final class SeededValues {
             case "Batch" -> batch();
             case "Envelope" -> envelope();
             case "Accumulator" -> accumulator();
+            case "LogSummary" -> LogSummary.empty(of(ChainHead.class));
             case "PackedHeights" -> PackedHeights.of(List.of(of(Height.class)));
             case "Votes" -> Votes.of(List.of(of(SignedVote.class)));
             default -> plain.isSealed() ? oneKindOf(plain) : construct(plain);

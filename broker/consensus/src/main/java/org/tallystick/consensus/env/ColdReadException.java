@@ -1,4 +1,4 @@
-package org.tallystick.consensus.durable;
+package org.tallystick.consensus.env;
 
 /** A read needs the object store, on a thread that must not wait for it. It has changed nothing, and is run again on one that may. */
 public final class ColdReadException extends RuntimeException {
