@@ -3,9 +3,9 @@ package org.tallystick.cold.segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.tallystick.cold.segment.SegmentDirectory.Author;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.Signature;
@@ -15,7 +15,6 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -23,17 +22,6 @@ import org.tallystick.storage.journal.VarLongs;
 
 /** Batches without what a verifier works out anyway: parents' hashes, roots, heights and offsets. Each publisher stands once, in a table. */
 final class SegmentBatches {
-    record Author(PublisherId id, Signature issuerSignature, long session, long previousSession) implements Encodable {
-        static Author read(ByteReader in) {
-            return new Author(PublisherId.read(in), Signature.read(in), in.u64(), in.u64());
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.put(id).put(issuerSignature).i64(session).i64(previousSession);
-        }
-    }
-
     private SegmentBatches() {}
 
     /** @param authors gains those that it lacks */
@@ -93,13 +81,13 @@ final class SegmentBatches {
     private static Slice readSlice(ByteReader in, int partition, List<Author> authors) {
         Author author = authors.get(VarLongs.readUpTo(in, authors.size() - 1));
         long firstSequence = VarLongs.readU64(in);
-        var authorship = new Authorship(MerklePath.read(in), Signature.read(in), author.issuerSignature);
+        var authorship = new Authorship(MerklePath.read(in), Signature.read(in), author.issuerSignature());
         Records records = Records.read(in);
         var header = new SliceHeader(
-                author.id,
+                author.id(),
                 partition,
-                author.session,
-                author.previousSession,
+                author.session(),
+                author.previousSession(),
                 firstSequence,
                 records.count(),
                 records.root());

@@ -8,15 +8,17 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.archive.BlockStart;
 
 /** The sealed start of a segment. It vouches for each block, so that one can be fetched and checked without the others. */
-public final class SegmentDirectory implements Encodable {
+public record SegmentDirectory(List<Author> authors, List<Entry> blocks) implements Encodable {
     private static final long MAGIC = 0x54414c4c59534547L;
     private static final int VERSION = 1;
 
@@ -66,16 +68,17 @@ public final class SegmentDirectory implements Encodable {
         }
     }
 
-    private final List<SegmentBatches.Author> authors;
-    private final List<Entry> blocks;
+    /** What a publisher's slices have in common. */
+    public record Author(PublisherId id, Signature issuerSignature, long session, long previousSession)
+            implements Encodable {
+        static Author read(ByteReader in) {
+            return new Author(PublisherId.read(in), Signature.read(in), in.u64(), in.u64());
+        }
 
-    SegmentDirectory(List<SegmentBatches.Author> authors, List<Entry> blocks) {
-        this.authors = authors;
-        this.blocks = blocks;
-    }
-
-    public List<Entry> blocks() {
-        return blocks;
+        @Override
+        public void write(ByteWriter out) {
+            out.put(id).put(issuerSignature).i64(session).i64(previousSession);
+        }
     }
 
     /** The length of all that follows the directory. */
@@ -116,8 +119,7 @@ public final class SegmentDirectory implements Encodable {
 
     public static SegmentDirectory read(ByteReader in) {
         MalformedException.require(in.i64() == MAGIC && in.u16() == VERSION, "it is no segment of this version");
-        return new SegmentDirectory(
-                in.list(Integer.MAX_VALUE, SegmentBatches.Author::read), in.list(Integer.MAX_VALUE, Entry::read));
+        return new SegmentDirectory(in.list(Integer.MAX_VALUE, Author::read), in.list(Integer.MAX_VALUE, Entry::read));
     }
 
     @Override

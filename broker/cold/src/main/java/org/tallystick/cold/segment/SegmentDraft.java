@@ -14,7 +14,7 @@ import org.tallystick.storage.archive.BlockStart;
 
 /** A segment in the making: consecutive ranges of one partition, each of which becomes a block. */
 public final class SegmentDraft {
-    private final Map<SegmentBatches.Author, Integer> authors = new LinkedHashMap<>();
+    private final Map<SegmentDirectory.Author, Integer> authors = new LinkedHashMap<>();
     private final List<SegmentDirectory.Entry> entries = new ArrayList<>();
     private final List<ByteWriter> blocks = new ArrayList<>();
     private final long afterHeight;
