@@ -91,12 +91,10 @@ public final class ColdHistory implements AutoCloseable {
                 return LONGEST_REST_MILLIS;
             }
             OptionalLong bytes = scrub.step(dateMillis);
-            // A request costs as much as a block does.
+
             return bytes.isEmpty()
                     ? parts.settings().auditMillis()
-                    : 1000
-                            * Math.max(bytes.getAsLong(), parts.settings().blockBytes())
-                            / scrubBytesPerSecond.getAsLong();
+                    : 1000 * bytes.getAsLong() / scrubBytesPerSecond.getAsLong();
         });
         return attempts.stream().map(ColdHistory::restingAfterFailures).toList();
     }
@@ -156,7 +154,7 @@ public final class ColdHistory implements AutoCloseable {
             if (left.isEmpty()) {
                 // A group's partition IDs may all be alike in their low bits.
                 parts.partitions().stream()
-                        .filter(id -> (id * 0x9e3779b9 >>> 16) % LANES == number)
+                        .filter(id -> ((id * 0x9e3779b9) >>> 16) % LANES == number)
                         .forEach(left::add);
                 isShortOfSpace = parts.store().isShortOfSpace();
                 isBehind = false;

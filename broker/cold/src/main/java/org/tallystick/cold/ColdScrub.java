@@ -15,10 +15,16 @@ import org.tallystick.storage.archive.Block;
 
 /** Reads one segment after another, so that rot is found while the other members still have their copies. One thread at a time uses it. */
 final class ColdScrub {
+    /** Rot seldom comes alone. So after finding some, it reads so many more segments so much faster. */
+    private static final int HURRIED_STEPS = 1024;
+
+    private static final int HURRY = 16;
+
     private final ColdParts parts;
     private final ColdAudit audit;
     private final Queue<Integer> left = new ArrayDeque<>();
     private String after = "";
+    private int hurriedStepsLeft;
 
     /** What came since it reached the partition waits for the next round, or a busy one would hold the scrub for ever. */
     private long endHeight;
@@ -29,7 +35,7 @@ final class ColdScrub {
     }
 
     /**
-     * Returns how many bytes it has read, or empty at the end of a round.
+     * Returns how many bytes to rest for, or empty at the end of a round.
      *
      * @param dateMillis orders the round. One can take longer than a node runs, so they must not all begin alike
      */
@@ -44,7 +50,9 @@ final class ColdScrub {
             parts.counters().scrubRounds.increment();
             return OptionalLong.empty();
         }
-        return OptionalLong.of(bytes);
+        hurriedStepsLeft = Math.max(0, hurriedStepsLeft - 1);
+        // A request costs as much as a block does.
+        return OptionalLong.of(Math.max(bytes, parts.settings().blockBytes()) / (hurriedStepsLeft > 0 ? HURRY : 1));
     }
 
     private long checkNextOf(int partition) throws IOException {
@@ -81,6 +89,7 @@ final class ColdScrub {
                     : parts.log().use(partition, reached + 1, Block::lastHeight).orElse(end);
             if (good.isEmpty()) {
                 parts.refill(partition, reached, next);
+                hurriedStepsLeft = HURRIED_STEPS;
             }
             reached = next;
         }

@@ -7,8 +7,8 @@ import org.tallystick.cold.segment.SegmentDraft;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.history.LocalLog;
 
 /** Makes segments of what is on the disk. It only reads the node's store, so an object store that fails holds up no vote. */
@@ -59,7 +59,7 @@ final class SegmentCutter {
         while (draft.weightBytes() < settings.segmentBytes() && draft.lastHeight() < untilHeight) {
             long reached = draft.lastHeight();
             // This throws at a hole, and has it repaired.
-            Optional<CertifiedRange> next = store.read(partition, reached, settings.blockBytes());
+            Optional<RawRange> next = local.read(partition, reached, settings.blockBytes());
             if (next.isEmpty() || (!draft.isEmpty() && local.nextOnDisk(partition, reached) > reached + 1)) {
                 return;
             }

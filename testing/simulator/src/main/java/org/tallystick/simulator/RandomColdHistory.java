@@ -114,15 +114,23 @@ final class RandomColdHistory {
             machine.storage().markBucketRotten();
             bucketOf(machine).spoil(dice.oneOf(List.of(0.1, 1.0)));
         }
-        awaitWholeLogs();
+        watch().run();
     }
 
-    /** Each honest node mends its store unasked, holds no expired segment, and then reads and searches all of its log. */
-    void awaitWholeLogs() {
+    /** Returns what waits until each honest node has mended its store unasked. All groups are watched side by side. */
+    Runnable watch() {
         List<SimulatedMachine> honest =
                 machines.stream().filter(SimulatedMachine::isHonest).toList();
         List<Supplier<Optional<String>>> mending =
                 honest.stream().map(SimulatedMachine::watchColdHistory).toList();
+        mending.forEach(watch -> {
+            var _ = watch.get();
+        });
+        return () -> awaitWholeLogs(honest, mending);
+    }
+
+    /** Each must then hold no expired segment, and read and search all of its log. */
+    private void awaitWholeLogs(List<SimulatedMachine> honest, List<Supplier<Optional<String>>> mending) {
         group.await(
                 Invariant.ROT_IS_REPAIRED,
                 () -> mending.stream().map(Supplier::get).toList().stream()

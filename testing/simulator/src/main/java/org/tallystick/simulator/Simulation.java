@@ -229,7 +229,7 @@ public final class Simulation {
         List<SimulatedMachine> rotten =
                 honestMachines().filter(machine -> machine.storage().isRotten()).toList();
         rotten.forEach(exchange::runUntilMended);
-        cold.forEach(RandomColdHistory::awaitWholeLogs);
+        cold.stream().map(RandomColdHistory::watch).toList().forEach(Runnable::run);
         if (has(Variant.COLD) && dice.chance(0.4)) {
             dice.oneOf(cold).loseOneOnceAllIsCold();
         }

@@ -1,5 +1,6 @@
 package org.tallystick.cold.segment;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,9 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.storage.journal.VarLongs;
@@ -24,33 +27,46 @@ import org.tallystick.storage.journal.VarLongs;
 final class SegmentBatches {
     private SegmentBatches() {}
 
-    /** @param authors gains those that it lacks */
-    static void write(ByteWriter out, ChainHead parent, List<Batch> batches, Map<Author, Integer> authors) {
-        VarLongs.write(out, batches.size());
-        ChainHead reached = parent;
-        for (Batch batch : batches) {
-            writeEntry(out, reached, batch, authors);
-            reached = batch.head();
-        }
-    }
-
-    private static void writeEntry(ByteWriter out, ChainHead before, Batch batch, Map<Author, Integer> authors) {
-        VarLongs.write(out, batch.group());
-        VarLongs.write(out, batch.header().levelAndEpoch());
-        VarLongs.write(out, batch.timeMillis() - before.timeMillis());
-        VarLongs.write(out, batch.governanceHeight() - before.governanceHeight());
-        VarLongs.write(out, batch.sliceCount());
-        for (Slice slice : batch.slices()) {
-            var author =
-                    new Author(slice.publisher(), slice.issuerSignature(), slice.session(), slice.previousSession());
+    /**
+     * Packs a batch from the bytes in which it travels. It hashes no record: reading it back shows whether they are right.
+     *
+     * @param authors gains those that it lacks
+     * @param rows is moved past the batch
+     */
+    static BatchHeader write(
+            ByteWriter out, ChainHead before, ByteBuffer batch, Map<Author, Integer> authors, SequenceTable rows) {
+        byte[] bytes = batch.array();
+        int end = batch.arrayOffset() + batch.limit();
+        var in = new ByteReader(batch);
+        BatchHeader header = BatchHeader.read(in);
+        MalformedException.require(before.isFollowedBy(header), "the hash chain is broken");
+        VarLongs.write(out, header.group());
+        VarLongs.write(out, header.levelAndEpoch());
+        VarLongs.write(out, header.timeMillis() - before.timeMillis());
+        VarLongs.write(out, header.governanceHeight() - before.governanceHeight());
+        VarLongs.write(out, header.sliceCount());
+        for (int left = header.sliceCount(); left > 0; left--) {
+            PublisherId id = PublisherId.read(in);
+            in.skip(Integer.BYTES);
+            long session = in.u64();
+            long previousSession = in.u64();
+            long firstSequence = in.u64();
+            int pathAt = end - in.remaining();
+            Authorship.skipToIssuerSignature(in);
+            int pathEnd = end - in.remaining();
+            var author = new Author(id, Signature.read(in), session, previousSession);
+            rows.add(id.rowKey(), session, firstSequence + Records.skip(in));
             VarLongs.write(out, authors.computeIfAbsent(author, _ -> authors.size()));
-            VarLongs.write(out, slice.firstSequence());
-            slice.writeAuthorshipAndRecords(out, false);
+            VarLongs.write(out, firstSequence);
+            int recordsAt = pathEnd + Signature.BYTES;
+            out.raw(bytes, pathAt, pathEnd - pathAt).raw(bytes, recordsAt, end - in.remaining() - recordsAt);
         }
-        Checkpoint checkpoint = batch.checkpoint();
-        if (checkpoint != null) {
+        if (header.sliceCount() == 0) {
+            Checkpoint checkpoint = Checkpoint.read(in);
+            rows.add(new Batch(header, checkpoint));
             out.put(checkpoint);
         }
+        return header;
     }
 
     /** Hashes every batch, so the last one's hash vouches for all. */

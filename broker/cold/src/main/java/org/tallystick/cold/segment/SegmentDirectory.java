@@ -97,7 +97,8 @@ public record SegmentDirectory(List<Author> authors, List<Entry> blocks) impleme
     /** This and the next throw {@link MalformedException} unless the bytes give just what was sealed. */
     public BlockStart startOf(Entry block, ByteBuffer bytes) {
         MalformedException.require(
-                hash(bytes.array(), bytes.position(), bytes.limit()).equals(block.startHash),
+                hash(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.arrayOffset() + bytes.limit())
+                        .equals(block.startHash),
                 "a block's start is altered");
         return ByteReader.decode(bytes, BlockStart::read);
     }

@@ -1,16 +1,23 @@
 package org.tallystick.cold.segment;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.RawRange;
+import org.tallystick.storage.journal.VarLongs;
 
 /** A segment in the making: consecutive ranges of one partition, each of which becomes a block. */
 public final class SegmentDraft {
@@ -19,7 +26,10 @@ public final class SegmentDraft {
     private final List<ByteWriter> blocks = new ArrayList<>();
     private final long afterHeight;
     private final int recovery;
-    private BlockStart next;
+    private final Accumulator tree;
+    private final SequenceTable rows;
+    private ChainHead head;
+    private long lastCheckpointMillis;
     private int position;
     private long weightBytes;
     private long firstMillis;
@@ -32,21 +42,37 @@ public final class SegmentDraft {
     public SegmentDraft(BlockStart start, int recovery) {
         this.recovery = recovery;
         afterHeight = start.parent().height();
-        next = start.afterJumpTo(0);
+        head = start.parent();
+        tree = start.history().copy();
+        rows = start.sequences();
+        lastCheckpointMillis = start.lastCheckpointMillis();
     }
 
-    public void add(CertifiedRange range) {
-        MalformedException.require(range.first().follows(next.parent()), "the hash chain is broken");
-        int batchBytes = range.sizeBytes();
-        var out = new ByteWriter(next.rows().length + batchBytes + 4 * Limits.KIB).put(next);
+    /** If this throws, the draft holds the earlier ranges, and must be given no more. */
+    public void add(RawRange range) {
+        ChainHead parent = head;
+        int batchBytes = range.batchBytes();
+        var start = new BlockStart(parent, 0, tree, lastCheckpointMillis, rows);
+        var out = new ByteWriter(start.rows().length + batchBytes + 4 * Limits.KIB).put(start);
         int startBytes = out.size();
-        SegmentBatches.write(out, next.parent(), range.batches(), authors);
+        VarLongs.write(out, range.batches().size());
+        ChainHead reached = parent;
+        for (ByteBuffer batch : range.batches()) {
+            BatchHeader header = SegmentBatches.write(out, reached, batch, authors, rows);
+            reached = ChainHead.at(header);
+            tree.append(reached.hash());
+            lastCheckpointMillis = header.sliceCount() == 0 ? header.timeMillis() : lastCheckpointMillis;
+            firstMillis = header.height() == afterHeight + 1 ? header.timeMillis() : firstMillis;
+        }
+        QuorumProof certificate =
+                ByteReader.decode(range.certificate(), QuorumProof::read).bare();
+        MalformedException.require(
+                reached.hash().equals(certificate.leaf().batchHash()), "the certificate is for another batch");
         int certificateAt = out.size();
-        out.put(range.certificate().bare());
-        firstMillis = entries.isEmpty() ? range.first().timeMillis() : firstMillis;
+        out.put(certificate);
         entries.add(new SegmentDirectory.Entry(
-                next.parent(),
-                range.certificate().leaf(),
+                parent,
+                certificate.leaf(),
                 position,
                 startBytes,
                 out.size() - startBytes,
@@ -56,7 +82,7 @@ public final class SegmentDraft {
         blocks.add(out);
         position += out.size();
         weightBytes += startBytes + batchBytes + out.size() - certificateAt;
-        next = next.after(range.batches());
+        head = reached;
     }
 
     public boolean isEmpty() {
@@ -64,7 +90,7 @@ public final class SegmentDraft {
     }
 
     public long lastHeight() {
-        return next.parent().height();
+        return head.height();
     }
 
     /** The time of its first batch. */
@@ -80,7 +106,7 @@ public final class SegmentDraft {
     /** @param keys gives a name's key in the object store */
     public Sealed seal(Seal seal, Function<SegmentName, String> keys) {
         byte[] directory = new SegmentDirectory(List.copyOf(authors.keySet()), entries).encode();
-        ChainHead head = next.parent();
+
         var name = new SegmentName(
                 head.partition(),
                 afterHeight,

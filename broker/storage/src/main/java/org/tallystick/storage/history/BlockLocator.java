@@ -5,8 +5,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -27,6 +29,12 @@ public final class BlockLocator {
     final StoreState storeState;
     final Archive archive;
     volatile @Nullable ColdTier cold;
+
+    /** Heights that were not on the disk when last looked for. The index is slow to say so, since it steps over each deleted entry. */
+    final Map<Integer, HeightSet> knownCold = new ConcurrentHashMap<>();
+
+    private record ColdLookUp<T>(
+            Optional<T> found, @Nullable IOException outage) {}
 
     /** From the height after which to fetch, to the last height known to be affected. */
     final NavigableMap<Height, Long> damage = new ConcurrentSkipListMap<>(
@@ -49,6 +57,10 @@ public final class BlockLocator {
 
     /** @param followsGoodData true if the height before is known to be readable, so that a repair can start right here */
     <T> T use(int partition, long height, BlockUse<T> use, boolean followsGoodData) throws TrimmedException {
+        ColdLookUp<T> inCold = isKnownToBeCold(partition, height) ? lookInCold(partition, height, use) : null;
+        if (inCold != null && inCold.found.isPresent()) {
+            return inCold.found.get();
+        }
         Exception problem = null;
         Block failed = null;
         // The second round looks afresh, which also covers a block that was moved during the first.
@@ -66,31 +78,17 @@ public final class BlockLocator {
                 problem = e;
             }
         }
-        ColdTier tier = partition == Catalog.GOVERNANCE_PARTITION ? null : cold;
-        long coldEnd = 0;
-        if (tier != null && height > storeState.startHeight(partition)) {
-            try {
-                Optional<T> found = tier.use(partition, height, use);
-                if (found.isPresent()) {
-                    return found.get();
-                }
-                coldEnd = followsGoodData || failed != null
-                        ? 0
-                        : tier.lastEndBetween(partition, storeState.startHeight(partition), height);
-                problem = problem != null
-                        ? problem
-                        : new IOException("neither the disk nor cold history has a good copy");
-            } catch (IOException e) {
-                // An outage is no loss, and to fetch all that readers ask for meanwhile would fill the disk. After a
-                // crash the index may still name a file that has gone.
-                if (failed == null || problem instanceof NoSuchFileException) {
-                    throw new DamagedHistoryException(
-                            "Partition " + partition + ": the batch at height " + height
-                                    + " is not on the disk, and cold history cannot be read (" + e.getMessage()
-                                    + "). Subscribers can read it from other members.",
-                            e);
-                }
-            }
+        inCold = inCold != null ? inCold : lookInCold(partition, height, use);
+        if (inCold.found.isPresent()) {
+            knownCold
+                    .computeIfAbsent(partition, _ -> new HeightSet())
+                    .add(height - 1, nextOnDisk(partition, height - 1) - 1);
+            return inCold.found.get();
+        } else if (inCold.outage != null && (failed == null || problem instanceof NoSuchFileException)) {
+            // After a crash the index may still name a file that has gone.
+            throw unreachable(partition, height, inCold.outage);
+        } else if (cold != null && problem == null) {
+            problem = new IOException("neither the disk nor cold history has a good copy");
         }
         long start = storeState.startHeight(partition);
         if (height <= start) {
@@ -98,9 +96,7 @@ public final class BlockLocator {
         }
         long after = followsGoodData
                 ? height - 1
-                : failed != null
-                        ? failed.firstHeight() - 1
-                        : beforeHole(partition, start, Math.max(start, coldEnd), height);
+                : failed != null ? failed.firstHeight() - 1 : beforeHole(partition, start, height);
         if (damage.size() < MAX_KNOWN_DAMAGE) {
             damage.merge(new Height(partition, after), failed == null ? height : failed.lastHeight(), Math::max);
         }
@@ -111,7 +107,14 @@ public final class BlockLocator {
      * A repair needs the state before its range, and where the index has no block, only the last block below has one. At the trim
      * point it takes the peer's LogStart, which comes if we ask from below.
      */
-    private long beforeHole(int partition, long start, long knownEnd, long height) {
+    private long beforeHole(int partition, long start, long height) {
+        ColdTier tier = coldFor(partition);
+        long knownEnd;
+        try {
+            knownEnd = tier == null ? start : tier.lastEndBetween(partition, start, height);
+        } catch (IOException e) {
+            throw unreachable(partition, height, e);
+        }
         long end;
         try {
             end = archive.lastEndBetween(partition, knownEnd, height);
@@ -137,10 +140,41 @@ public final class BlockLocator {
         return blocks;
     }
 
+    private @Nullable ColdTier coldFor(int partition) {
+        return partition == Catalog.GOVERNANCE_PARTITION ? null : cold;
+    }
+
+    boolean isKnownToBeCold(int partition, long height) {
+        HeightSet known = knownCold.get(partition);
+        return known != null && known.endOfRunAfter(height - 1) >= height;
+    }
+
+    private <T> ColdLookUp<T> lookInCold(int partition, long height, BlockUse<T> use) {
+        ColdTier tier = coldFor(partition);
+        try {
+            return new ColdLookUp<>(
+                    tier == null || height <= storeState.startHeight(partition)
+                            ? Optional.empty()
+                            : tier.use(partition, height, use),
+                    null);
+        } catch (IOException e) {
+            return new ColdLookUp<>(Optional.empty(), e);
+        }
+    }
+
+    /** An outage is no loss, and is not put on the list. To fetch all that readers ask for meanwhile would fill the disk. */
+    private static DamagedHistoryException unreachable(int partition, long height, IOException outage) {
+        return new DamagedHistoryException(
+                "Partition " + partition + ": the batch at height " + height
+                        + " is not on the disk, and cold history cannot be read (" + outage.getMessage()
+                        + "). Subscribers can read it from other members.",
+                outage);
+    }
+
     /** True if a height that is not on the disk may well be in cold history. */
     boolean goesCold(int partition) {
-        ColdTier tier = cold;
-        return tier != null && partition != Catalog.GOVERNANCE_PARTITION && tier.takes(storeState.retention(partition));
+        ColdTier tier = coldFor(partition);
+        return tier != null && tier.takes(storeState.retention(partition));
     }
 
     /** See {@link LocalLog#nextOnDisk}. */

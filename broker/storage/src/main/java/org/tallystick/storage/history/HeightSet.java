@@ -9,6 +9,9 @@ public final class HeightSet {
     private final TreeMap<Long, Long> lastByAfter = new TreeMap<>();
 
     public synchronized void add(long after, long last) {
+        if (last <= after) {
+            return;
+        }
         Map.Entry<Long, Long> below = lastByAfter.floorEntry(after);
         long from = below != null && below.getValue() >= after ? below.getKey() : after;
         long to = endOfRunAfter(last);

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.archive.TrimState;
 import org.tallystick.storage.state.LogBranch;
 import org.tallystick.storage.state.LogSize;
@@ -53,6 +54,11 @@ public final class LocalLog implements TrimState {
         storeState.atNextCheckpoint(partition, take);
     }
 
+    /** Like a read of the store, but only checksums vouch for the bytes. */
+    public Optional<RawRange> read(int partition, long afterHeight, int softLimitBytes) {
+        return new RangeReader(blocks).gather(partition, afterHeight, Long.MAX_VALUE, softLimitBytes);
+    }
+
     /** The state just after a height below the head. Empty if the next batch is trimmed. */
     public Optional<BlockStart> stateAfter(int partition, long height) {
         try {
@@ -89,6 +95,7 @@ public final class LocalLog implements TrimState {
     public void recall(int partition, long afterHeight, long lastHeight) {
         if (blocks.cold != null) {
             releasedIn(partition).remove(afterHeight, lastHeight);
+            blocks.knownCold.remove(partition);
             recalled.add(partition);
         }
     }

@@ -74,7 +74,7 @@ public final class RangeReader {
         }
     }
 
-    private Optional<RawRange> gather(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+    Optional<RawRange> gather(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
         LogBounds bounds = blocks.storeState.bounds(partition);
         var batches = new ArrayList<ByteBuffer>();
         long bytesLeft = Math.min(softLimitBytes, Limits.MAX_RANGE_BYTES);
@@ -100,6 +100,7 @@ public final class RangeReader {
         var ahead = new ArrayDeque<Block>();
         int partition = bounds.head().partition();
         if (bounds.holds(afterHeight + 1)
+                && !blocks.isKnownToBeCold(partition, afterHeight + 1)
                 && blocks.storeState
                         .recentBlockHolding(partition, afterHeight + 1)
                         .isEmpty()) {
