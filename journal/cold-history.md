@@ -24,3 +24,5 @@
 `--cold` gives most members a store that goes down, fills up, spoils uploads, loses objects or is rolled back, and mixes that with every other option.
 
 - After a crash, the index can still name a history file that was released and deleted. If the store was down just then, the node took that for damage to its disk and fetched the batches again. It showed in 2 of the first 60 mixed seeds.
+- With every object of a store spoilt, the scrub found them at its usual pace, one by one. It now hurries after a find.
+- Two runs of three groups used up the simulator's events, of which cold history had 4%. The last check waited for the groups one after another, and now watches them side by side.
