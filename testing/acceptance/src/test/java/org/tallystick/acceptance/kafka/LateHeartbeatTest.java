@@ -73,6 +73,64 @@ class LateHeartbeatTest {
         }
     }
 
+    /** The consumer would begin to read partitions that the successor has given to others. */
+    @Test
+    void norDoesItGiveOutAnAssignmentThatWaitedThere(@TempDir Path folder) throws IOException {
+        int port = GatewayRig.freePort();
+        try (var rig = GatewayRig.withNodesInThisJvm(folder);
+                var first = rig.startGateway(port, rig.newProfile(0, "desk")).awaitOutput("ready:");
+                var socket = new Socket("127.0.0.1", port);
+                var consumer = new RawKafkaClient(socket);
+                var other = new RawKafkaClient(port)) {
+            socket.setTcpNoDelay(true);
+            String topic = rig.topic(1);
+            SyncGroupRequestData sync = syncAfter(ask(consumer, join()));
+            consumer.send(RawKafkaClient.encode(longFetchOf(topic), FETCH_VERSION));
+            consumer.send(RawKafkaClient.encode(sync, GROUP_VERSION));
+            for (int n = 0; n < 500; n++) {
+                assertThat(ask(other, sync).errorCounts()).containsOnlyKeys(Errors.NONE);
+            }
+            first.signal("STOP");
+
+            try (var _ = rig.startGateway(GatewayRig.freePort(), folder.resolve("desk.profile")).awaitOutput("ready:")) {
+                first.signal("CONT");
+                consumer.receive();
+                assertThat(outcomeOrHangUp(consumer, sync)).isIn("COORDINATOR_NOT_AVAILABLE", "NOT_COORDINATOR", "hung up");
+            }
+        }
+    }
+
+    /** That takes no second gateway. */
+    @Test
+    void anAssignmentIsNotGivenToAConsumerWhoseSessionEndedBehindItsOwnFetch(@TempDir Path folder) throws IOException {
+        try (var rig = GatewayRig.withNodesInThisJvm(folder);
+                var socket = new Socket("127.0.0.1", rig.port);
+                var consumer = new RawKafkaClient(socket)) {
+            socket.setTcpNoDelay(true);
+            String topic = rig.topic(1);
+            SyncGroupRequestData sync = syncAfter(ask(consumer, join().setSessionTimeoutMs(2_000)));
+
+            consumer.send(RawKafkaClient.encode(longFetchOf(topic), FETCH_VERSION));
+            consumer.send(RawKafkaClient.encode(sync, GROUP_VERSION));
+
+            consumer.receive();
+            assertThat(outcomeOrHangUp(consumer, sync)).isEqualTo("UNKNOWN_MEMBER_ID");
+        }
+    }
+
+    private static SyncGroupRequestData syncAfter(AbstractResponse answer) {
+        var joined = (JoinGroupResponseData) answer.data();
+        return new SyncGroupRequestData().setGroupId(GROUP).setMemberId(joined.memberId()).setGenerationId(joined.generationId());
+    }
+
+    private static String outcomeOrHangUp(RawKafkaClient client, ApiMessage request) {
+        try {
+            return answerTo(client, request).errorCounts().keySet().iterator().next().name();
+        } catch (IOException e) {
+            return "hung up";
+        }
+    }
+
     private static JoinGroupRequestData join() {
         var join = new JoinGroupRequestData()
                 .setGroupId(GROUP)

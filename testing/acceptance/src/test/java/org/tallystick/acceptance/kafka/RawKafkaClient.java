@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.kafka;
 
+import org.apache.kafka.common.message.MetadataResponseData;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -210,10 +211,13 @@ final class RawKafkaClient implements AutoCloseable {
 
     /** The ID under which the gateway lists itself. */
     int askForBrokerId() throws IOException {
+ return askForBroker().nodeId(); }
+
+ MetadataResponseData.MetadataResponseBroker askForBroker() throws IOException {
         send(encode(new MetadataRequestData(), METADATA_VERSION));
         var answer = (MetadataResponse)
                 AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.METADATA, METADATA_VERSION, "", 1));
-        return answer.data().brokers().iterator().next().nodeId();
+        return answer.data().brokers().iterator().next();
     }
 
     Errors receiveCommitOutcome() throws IOException {

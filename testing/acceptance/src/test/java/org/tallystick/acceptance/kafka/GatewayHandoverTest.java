@@ -1,0 +1,136 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterFile;
+import java.nio.file.Path;
+import org.apache.kafka.common.compress.Compression;
+import java.util.List;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterAll;
+import org.tallystick.client.model.Message;
+import java.time.Duration;
+import org.junit.jupiter.api.Timeout;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.client.NarrowLink;
+/** An app passes between gateways that both still run, or that cannot see each other. */
+@SuppressWarnings("NullAway.Init")
+@Tag("slow")
+@Timeout(100)
+class GatewayHandoverTest {
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig rig;
+
+    private final Path app = rig.newProfile(0, rig.name("app"));
+    private final int one = GatewayRig.freePort();
+    private final int other = GatewayRig.freePort();
+    private final String cluster = "--cluster 127.0.0.1:" + one + ",127.0.0.1:" + other;
+    private final String atTheFirst = "bootstrap.servers=127.0.0.1:" + one;
+
+    @BeforeAll
+    static void start() {
+        rig = GatewayRig.withNodesInThisJvm(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    @Test
+    void gatewaysWhoseProbesAreRefusedLeaveTheAppWithOneOfThem() throws Exception {
+        String options = "--advertise " + LossyRelay.HOST + " " + cluster.replace("127.0.0.1", LossyRelay.HOST);
+        try (var toFirst = new PortForward(one);
+                var toSecond = new PortForward(other);
+                var first = rig.startGateway(one, app, options).awaitOutput("ready:");
+                var second = rig.startGateway(other, app, options).awaitOutput("ready:")) {
+            first.awaitOutput("is running");
+            second.awaitOutput("is running");
+
+            toFirst.refuse();
+            toSecond.refuse();
+            first.awaitOutput("has taken over");
+            Thread.sleep(Duration.ofSeconds(8));
+
+            assertThat((first.errorOutput() + second.errorOutput()).lines())
+                    .filteredOn(line -> line.contains("This gateway serves"))
+                    .hasSize(2);
+            assertThat(List.of(leaderNamedBy(one), leaderNamedBy(other))).containsOnly(other);
+        }
+    }
+
+    @Test
+    void aJavaProducersSecondBatchDoesNotOvertakeAFirstThatIsStuckAtAFrozenHolder() throws Exception {
+        String topic = rig.topic(2);
+        String unseen = rig.topic(1);
+        try (var first = rig.startGateway(one, app, cluster).awaitOutput("ready:");
+                var second = rig.startGateway(other, app, cluster).awaitOutput("ready:")) {
+            first.awaitOutput("is running");
+            try (var producer = rig.producer(atTheFirst, "request.timeout.ms=10000", "delivery.timeout.ms=40000")) {
+                producer.send(new ProducerRecord<>(topic, 0, null, "elsewhere")).get();
+                first.signal("STOP");
+                var stuck = producer.send(new ProducerRecord<>(topic, 1, null, "first"));
+                second.awaitOutput("This gateway serves");
+                // That makes it ask who leads.
+                producer.partitionsFor(unseen);
+                assertThat(stuck).isNotDone();
+
+                var behind = producer.send(new ProducerRecord<>(topic, 1, null, "second"));
+
+                assertThat(behind.get().offset()).isOne();
+                assertThat(stuck.get().offset()).isZero();
+            }
+        }
+        assertThat(rig.log(topic)).map(Message::text).containsExactly("elsewhere", "first", "second");
+    }
+
+    @Test
+    void aJavaProducerThatHasBeenForgottenGoesOnFromItsNumberAtTheSecondTry() throws Exception {
+        String topic = rig.topic(1);
+        MemoryRecords batch = RawKafkaClient.records(Compression.NONE, 1, 0, 40, "after a long pause");
+        try (var _ = rig.startGateway(one, app, cluster).awaitOutput("ready:");
+                var client = new RawKafkaClient(one)) {
+            client.introduceAs("apache-kafka-java");
+
+            assertThat(client.produce(topic, batch)).isEqualTo("NOT_ENOUGH_REPLICAS");
+            assertThat(client.produce(topic, batch)).isEqualTo("0");
+        }
+    }
+
+    @Test
+    void aHolderThatIsCutOffFromTheExchangeIsReplacedAndSendsItsClientsThere() throws Exception {
+        Path farApp = folder.resolve("far.profile");
+        Path farRoster = folder.resolve("far-roster.json");
+        try (var line = new NarrowLink(1 << 30)) {
+            ClientProfile far = line.behind(ClientProfile.read(app));
+            RosterFile.write(farRoster, far.roster());
+            far.write(farApp, farRoster);
+            try (var first = rig.startGateway(one, farApp, cluster).awaitOutput("ready:");
+                    var second = rig.startGateway(other, app, cluster).awaitOutput("ready:");
+                    var load = new GroupLoad(rig, rig.topic(4), atTheFirst, "request.timeout.ms=4000")) {
+                load.runFor("no fault", Duration.ofSeconds(2));
+
+                line.cut();
+                load.runFor("the holder is cut off, and requests time out after 4 s", Duration.ofSeconds(10));
+
+                load.assertThatAllIsLoggedOnceAndReadByOneOwner();
+                assertThat(second.hasSaid("This gateway serves")).isTrue();
+                assertThat(first.hasSaid("has taken over")).as("it has heard of that").isFalse();
+                assertThat(leaderNamedBy(one)).isEqualTo(other);
+            }
+        }
+    }
+
+    private static int leaderNamedBy(int port) throws IOException {
+        try (var client = new RawKafkaClient(port)) {
+            return client.askForBroker().port();
+        }
+    }
+}
