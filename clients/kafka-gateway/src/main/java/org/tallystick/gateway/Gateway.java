@@ -24,6 +24,7 @@ import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GatewayStanding;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.KafkaListener;
@@ -161,6 +162,16 @@ public final class Gateway implements AutoCloseable {
         @Override
         public CompletableFuture<Void> admit(ClientProfile profile) {
             return claim(profile, LOGIN_WAIT_SECONDS);
+        }
+
+        @Override
+        public GatewayStanding standing() {
+            if (apps.values().stream().anyMatch(shared -> shared.claim().isValid())) {
+                return GatewayStanding.SERVING;
+            }
+            return apps.values().stream().anyMatch(shared -> shared.claim().hasLapsed())
+                    ? GatewayStanding.CUT_OFF
+                    : GatewayStanding.IDLE;
         }
 
         @Override

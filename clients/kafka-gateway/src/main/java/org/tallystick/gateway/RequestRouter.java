@@ -4,7 +4,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
-import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -83,7 +82,8 @@ final class RequestRouter implements RequestHandler {
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
         return switch (request) {
-            case ProduceRequest _ when standsBy -> sendProducerAway();
+            case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
+            case FetchRequest _, ListOffsetsRequest _ when shared.claim.isCutOff() -> sendAway();
             case InitProducerIdRequest producer
             when standsBy -> shared.produce.newProducerIdForTheHolder(producer, connection);
             case ProduceRequest produce -> producing.answer(produce, software, beganAtNanos);
@@ -111,7 +111,7 @@ final class RequestRouter implements RequestHandler {
 
     @Override
     public ApiMessage recheck(ApiMessage answer) {
-        return answer instanceof HeartbeatResponseData heartbeat ? shared.coordinator.recheck(heartbeat) : answer;
+        return shared.coordinator.recheck(answer);
     }
 
     private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software) {
@@ -120,16 +120,18 @@ final class RequestRouter implements RequestHandler {
                 .thenApply(holder -> ClusterMetadata.shownTo(
                         software,
                         holder,
-                        Stream.concat(Stream.of(peers.own()), peers.running().stream())
+                        Stream.concat(
+                                        Stream.of(peers.own()).filter(_ -> !shared.claim.isCutOff()),
+                                        peers.running().stream())
                                 .toList()));
     }
 
     /** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */
-    private CompletableFuture<ApiMessage> sendProducerAway() {
+    private CompletableFuture<ApiMessage> sendAway() {
         inflow.pauseUntil(new CompletableFuture<>());
         inflow.hangUp();
         return CompletableFuture.failedFuture(
-                Errors.NOT_LEADER_OR_FOLLOWER.exception("This gateway only stands by for the app."));
+                Errors.NOT_LEADER_OR_FOLLOWER.exception("Another gateway serves the app."));
     }
 
     private MetadataResponseData inTheClientsOrder(MetadataResponseData answer) {

@@ -5,12 +5,16 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.gateway.wire.GatewayStanding;
 import org.tallystick.ledger.roster.Address;
 
 /**
@@ -23,21 +27,45 @@ public final class PeerGateways implements AutoCloseable {
     private static final int PROBE_TIMEOUT_MILLIS = 700;
 
     enum State {
-        RUNNING,
-        /** It is frozen or cut off, or has never answered. */
-        SILENT,
+        /** It answers probes, and a quorum confirms its claim to some app. */
+        SERVING("is running, and serves an app"),
+        /** It answers probes, and holds no claim. */
+        IDLE("is running"),
+        /** It answers probes, but its claims have lapsed. */
+        CUT_OFF("reaches no quorum"),
+        /** Probes do not reach it, but it has answered a question through the exchange. */
+        UNREACHABLE("runs, but this gateway cannot connect to it"),
+        /** It is frozen or its machine has vanished, or it has never answered. */
+        SILENT("does not answer"),
         /** It has answered before, and now nothing listens on its port. */
-        GONE
+        GONE("has stopped");
+
+        private final String description;
+
+        State(String description) {
+            this.description = description;
+        }
+
+        boolean isWell() {
+            return this == SERVING || this == IDLE;
+        }
+
+        boolean isAlive() {
+            return this != SILENT && this != GONE;
+        }
     }
 
     private final Address own;
     private final List<Address> others;
     private final Map<Address, State> states = new ConcurrentHashMap<>();
+    /** Those whose failed probes count, because an earlier one has reached them. */
+    private final Set<Address> reached = new HashSet<>();
+
     private final List<Thread> probes;
 
     /**
      * @param cluster all of its gateways. Empty for one that runs alone
-     * @param onLoss runs when one has stopped running
+     * @param onLoss runs when one has stopped running, or reaching the exchange
      */
     public PeerGateways(Address own, List<Address> cluster, Runnable onLoss) {
         this.own = own;
@@ -62,7 +90,32 @@ public final class PeerGateways implements AutoCloseable {
     }
 
     public List<Address> running() {
-        return others.stream().filter(peer -> stateOf(peer) == State.RUNNING).toList();
+        return others.stream().filter(peer -> stateOf(peer).isWell()).toList();
+    }
+
+    /** One that is known to reach the exchange. */
+    Optional<Address> serving() {
+        return others.stream().filter(peer -> stateOf(peer) == State.SERVING).findFirst();
+    }
+
+    /**
+     * Call it when a peer has replaced this gateway. A firewall may have begun to refuse the probes. Gateways that each took the other for
+     * stopped would then replace each other for ever, so this one asks before it takes a claim again.
+     */
+    synchronized void distrustRefusals() {
+        for (Address peer : others) {
+            if (states.replace(peer, State.GONE, State.SILENT)) {
+                reached.remove(peer);
+            }
+        }
+    }
+
+    /** A peer that was silent to probes has answered a question about its claim. */
+    synchronized void onAnswerFrom(Address peer) {
+        if (stateOf(peer) == State.SILENT) {
+            reached.remove(peer);
+            change(peer, State.UNREACHABLE);
+        }
     }
 
     State stateOf(Address peer) {
@@ -70,23 +123,15 @@ public final class PeerGateways implements AutoCloseable {
     }
 
     private void watch(Address peer, Runnable onLoss) {
-        boolean hasRun = false;
+
         try {
             while (true) {
                 State found = probe(peer);
                 if (Thread.currentThread().isInterrupted()) {
                     return;
                 }
-                hasRun |= found == State.RUNNING;
-                // A firewall may refuse a gateway that clients do reach.
-                State now = hasRun ? found : State.SILENT;
-                State before = stateOf(peer);
-                states.put(peer, now);
-                if (now != before) {
-                    LOG.info("The gateway at {} {}.", peer, describe(now));
-                    if (now != State.RUNNING) {
-                        onLoss.run();
-                    }
+                if (onProbed(peer, found) && !found.isWell()) {
+                    onLoss.run();
                 }
                 Thread.sleep(PROBE_INTERVAL);
             }
@@ -95,22 +140,35 @@ public final class PeerGateways implements AutoCloseable {
         }
     }
 
-    private static String describe(State state) {
-        return switch (state) {
-            case RUNNING -> "is running";
-            case SILENT -> "does not answer";
-            case GONE -> "has stopped";
-        };
+    /** Returns whether that has changed its state. */
+    private synchronized boolean onProbed(Address peer, State found) {
+        if (found.isAlive()) {
+            reached.add(peer);
+        }
+        // A firewall may refuse a gateway that clients do reach.
+        boolean isNews = reached.contains(peer) && found != stateOf(peer);
+        if (isNews) {
+            change(peer, found);
+        }
+        return isNews;
     }
 
-    /** The kernel accepts connections for a frozen process too, but only a running one closes them. That needs neither TLS nor a login. */
+    private void change(Address peer, State state) {
+        states.put(peer, state);
+        LOG.info("The gateway at {} {}.", peer, state.description);
+    }
+
+    /** The kernel accepts connections for a frozen process too, but only a running one answers. That needs neither TLS nor a login. */
     private static State probe(Address peer) {
         try (var socket = new Socket()) {
             socket.connect(new InetSocketAddress(peer.host(), peer.port()), PROBE_TIMEOUT_MILLIS);
             socket.setSoTimeout(PROBE_TIMEOUT_MILLIS);
             socket.shutdownOutput();
-            socket.getInputStream().read();
-            return State.RUNNING;
+            return switch (GatewayStanding.of(socket.getInputStream().read())) {
+                case SERVING -> State.SERVING;
+                case IDLE -> State.IDLE;
+                case CUT_OFF -> State.CUT_OFF;
+            };
         } catch (ConnectException refused) {
             return State.GONE;
         } catch (IOException e) {

@@ -50,10 +50,10 @@ public final class ServingClaim {
     private static final Duration VALIDITY = Duration.ofSeconds(4);
     private static final Duration ANSWER_WAIT = Duration.ofSeconds(5);
 
-    /** For a holder that does not answer its peers' probes either. It is still enough for one look and one write. */
+    /** For a holder that does not answer its peers' probes either, or says that it is cut off. It is still enough for one look and one write. */
     private static final Duration SILENT_PEER_WAIT = Duration.ofMillis(1500);
 
-    /** After this long a client is told of this gateway, which can serve readers without a quorum (P5). */
+    /** After this long a client is told of a peer that reaches the exchange, or else of this gateway, which can serve readers without a quorum (P5). */
     private static final Duration SEARCH_WAIT = Duration.ofSeconds(4);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -158,6 +158,10 @@ public final class ServingClaim {
         return peers.isCluster() ? VALIDITY : Duration.ZERO;
     }
 
+    public boolean hasPeers() {
+        return peers.isCluster();
+    }
+
     /** True in a cluster until this gateway holds the claim. Any thread may call it. */
     public boolean standsBy() {
         return peers.isCluster() && !hasBeenHeld;
@@ -166,21 +170,31 @@ public final class ServingClaim {
     /** True if it stands by for a peer that is running. Any thread may call it. */
     public boolean knowsItsHolder() {
         Address peer = servingPeer;
-        return standsBy() && peer != null && peers.stateOf(peer) == State.RUNNING;
+        return standsBy() && peer != null && peers.stateOf(peer).isAlive();
+    }
+
+    /** True if it has held the claim, and no quorum has confirmed that lately. Any thread may call it. */
+    public boolean hasLapsed() {
+        return hasBeenHeld && !isValid() && !app.revoked().isDone();
+    }
+
+    /** True if it has lapsed while a peer does reach the exchange. Its clients are better off there. Any thread may call it. */
+    public boolean isCutOff() {
+        return hasLapsed() && peers.serving().isPresent();
     }
 
     /** Where the app's clients should go. It takes the claim if nobody else has it. It never fails, and any thread may call it. */
     public CompletableFuture<Address> locate() {
         if (!standsBy()) {
-            return CompletableFuture.completedFuture(peers.own());
+            return CompletableFuture.completedFuture(
+                    hasLapsed() ? peers.serving().orElse(peers.own()) : peers.own());
         }
         return DONE.thenComposeAsync(
                         _ -> {
                             if (!knowsItsHolder()) {
                                 return confirmedLately();
                             }
-                            // It may be running and yet be cut off from the exchange, and its clients then keep coming
-                            // here.
+                            // Probes do not show every failure of a holder, but its clients then keep coming here.
                             if (System.nanoTime() - peerFoundAtNanos > ANSWER_WAIT.toNanos()) {
                                 work();
                             }
@@ -192,17 +206,25 @@ public final class ServingClaim {
                     Address peer = servingPeer;
                     boolean isElsewhere = knowsItsHolder()
                             || (error != null && KafkaErrors.causeOf(error) instanceof ServedElsewhereException);
-                    return isElsewhere && standsBy() && peer != null ? peer : peers.own();
+                    if (!standsBy()) {
+                        return peers.own();
+                    }
+                    return isElsewhere && peer != null ? peer : peers.serving().orElse(peers.own());
                 });
     }
 
-    /** A peer has stopped running. Any thread may call it. */
+    /** A peer has stopped running, or reaching the exchange. Any thread may call it. */
     public void onPeerLost() {
         thread.execute(() -> {
-            if (standsBy() && !knowsItsHolder()) {
+            if (standsBy() && (!knowsItsHolder() || hasHolderFailed())) {
                 work();
             }
         });
+    }
+
+    private boolean hasHolderFailed() {
+        Address peer = servingPeer;
+        return peer != null && (peers.stateOf(peer) == State.GONE || peers.stateOf(peer) == State.CUT_OFF);
     }
 
     /** Completes once no other gateway can have been serving the app at this call. Any thread may call it. */
@@ -309,8 +331,7 @@ public final class ServingClaim {
         } else {
             nextConfirmation = new CompletableFuture<>();
             // The holder may have stopped while it was being asked.
-            boolean mustAskAgain = servingPeer != null && peers.stateOf(servingPeer) == State.GONE;
-            timer = own == null && !mustAskAgain
+            timer = own == null && !hasHolderFailed()
                     ? null
                     : thread.schedule(this::work, RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
         }
@@ -325,17 +346,21 @@ public final class ServingClaim {
                             if (triesLeft == 0) {
                                 throw refusedBy(holder);
                             }
-                            if (found.writes() == 0 || holder.socket().equals(socket) || is(State.GONE, holder)) {
+                            // Peers on machines of one name have the same socket.
+                            boolean isEarlierSelf = holder.socket().equals(socket) && !peers.contains(holder.address());
+                            if (found.writes() == 0 || isEarlierSelf || is(State.GONE, holder)) {
                                 return takeOver(found);
                             }
-                            if (is(State.RUNNING, holder) && !Objects.equals(holder.address(), servingPeer)) {
+                            boolean wasSilent = is(State.SILENT, holder);
+                            if ((is(State.SERVING, holder) || is(State.IDLE, holder))
+                                    && !Objects.equals(holder.address(), servingPeer)) {
                                 throw refusedBy(holder);
                             }
                             return (holder.isQuestion()
                                             ? CompletableFuture.completedFuture(found)
                                             : register.replace(
                                                     found, holder.asQuestion().encode()))
-                                    .thenCompose(question -> awaitAnswer(question, System.nanoTime()));
+                                    .thenCompose(question -> awaitAnswer(question, System.nanoTime(), wasSilent));
                         },
                         thread)
                 .exceptionallyCompose(error -> ifOvertaken(error, () -> afterPause(() -> acquire(triesLeft - 1))));
@@ -350,7 +375,7 @@ public final class ServingClaim {
         if (is(State.GONE, holder)) {
             return Duration.ZERO;
         }
-        return is(State.SILENT, holder) ? SILENT_PEER_WAIT : ANSWER_WAIT;
+        return is(State.SILENT, holder) || is(State.CUT_OFF, holder) ? SILENT_PEER_WAIT : ANSWER_WAIT;
     }
 
     private CompletableFuture<Void> ifOvertaken(Throwable error, Supplier<CompletableFuture<Void>> step) {
@@ -361,14 +386,19 @@ public final class ServingClaim {
         return step.get();
     }
 
-    private CompletableFuture<Void> awaitAnswer(Version question, long sinceNanos) {
+    private CompletableFuture<Void> awaitAnswer(Version question, long sinceNanos, boolean wasSilent) {
         return afterPause(register::countWrites).thenCompose(writes -> {
             if (writes > question.writes()) {
-                return refuse();
+                return refuse().whenComplete((_, _) -> {
+                    Address asked = ClaimHolder.of(question).address();
+                    if (wasSilent && asked != null && asked.equals(servingPeer)) {
+                        peers.onAnswerFrom(asked);
+                    }
+                });
             }
             return System.nanoTime() - sinceNanos
                             < patienceWith(ClaimHolder.of(question)).toNanos()
-                    ? awaitAnswer(question, sinceNanos)
+                    ? awaitAnswer(question, sinceNanos, wasSilent)
                     : takeOver(question).exceptionallyCompose(error -> ifOvertaken(error, this::refuse));
         });
     }

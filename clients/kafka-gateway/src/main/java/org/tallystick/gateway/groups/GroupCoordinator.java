@@ -25,6 +25,7 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -169,11 +171,15 @@ public final class GroupCoordinator {
      * runs in two places.
      */
     public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
-        if (claim.standsBy()) {
-            // An admin client asks every broker for its groups.
-            return request.data() instanceof ListGroupsRequestData
+        if (claim.standsBy() || claim.isCutOff()) {
+            if (!(request.data() instanceof ListGroupsRequestData)) {
+                return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+            }
+            // An admin client joins the lists of all brokers. Without the holder among those, an empty one would pass
+            // for the whole.
+            return claim.knowsItsHolder()
                     ? CompletableFuture.completedFuture(new ListGroupsResponseData())
-                    : CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+                    : CompletableFuture.failedFuture(Errors.COORDINATOR_NOT_AVAILABLE.exception());
         }
         boolean isHeartbeat = request.data() instanceof HeartbeatRequestData;
         CompletableFuture<Offsets> ready = OffsetStore.forConsumers(Futures.attempt(() -> offsetsIn(request))
@@ -184,15 +190,24 @@ public final class GroupCoordinator {
     }
 
     /**
-     * Call it just before the answer is written. Either of these two outcomes renews the consumer's session, and a successor allows for
-     * that only while this gateway's claim can be valid.
+     * Call it just before the answer is written. These outcomes renew the consumer's session or give it partitions, and a
+     * successor allows for that only while this gateway's claim can be valid.
      */
-    public HeartbeatResponseData recheck(HeartbeatResponseData answer) {
-        Errors outcome = Errors.forCode(answer.errorCode());
-        boolean renewsSession = outcome == Errors.NONE || outcome == Errors.REBALANCE_IN_PROGRESS;
-        return renewsSession && !claim.isValid()
-                ? new HeartbeatResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
-                : answer;
+    public ApiMessage recheck(ApiMessage answer) {
+        short tooLate = Errors.COORDINATOR_NOT_AVAILABLE.code();
+        return switch (answer) {
+            case HeartbeatResponseData beat
+            when isLate(beat.errorCode()) -> new HeartbeatResponseData().setErrorCode(tooLate);
+            case JoinGroupResponseData join
+            when isLate(join.errorCode()) -> new JoinGroupResponseData().setErrorCode(tooLate);
+            case SyncGroupResponseData sync
+            when isLate(sync.errorCode()) -> new SyncGroupResponseData().setErrorCode(tooLate);
+            default -> answer;
+        };
+    }
+
+    private boolean isLate(short outcome) {
+        return (outcome == Errors.NONE.code() || outcome == Errors.REBALANCE_IN_PROGRESS.code()) && !claim.isValid();
     }
 
     /** An offset can be committed only for a partition that exists, and that the app may read. */

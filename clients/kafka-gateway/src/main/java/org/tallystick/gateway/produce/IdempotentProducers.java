@@ -274,6 +274,11 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     }
 
     @Override
+    public boolean hasPeers() {
+        return claim.hasPeers();
+    }
+
+    @Override
     public List<Long> storedStamps(TopicPartition partition, IncomingBatch batch) {
         return stamps.of(partition, batch);
     }

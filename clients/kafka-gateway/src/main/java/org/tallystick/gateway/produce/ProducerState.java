@@ -2,6 +2,7 @@ package org.tallystick.gateway.produce;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -58,6 +59,9 @@ final class ProducerState {
 
         RecentBatches.Room room();
 
+        /** Whether clients know of other gateways, at which their batches may be stuck. */
+        boolean hasPeers();
+
         @Nullable
         RecoveryDoubt doubtAbout(long producerId);
     }
@@ -103,7 +107,10 @@ final class ProducerState {
     private long nextPosition;
 
     private short latestEpochSeen = -1;
-    private int firstSequenceSeen;
+
+    /** Of that epoch. Null until a batch has come. */
+    private @Nullable FirstSequence firstSeen;
+
     private boolean hasSeenEpochRise;
     private boolean mustAskTheLog;
     private int unanswered;
@@ -188,7 +195,9 @@ final class ProducerState {
         if (batch.epoch() > latestEpochSeen) {
             hasSeenEpochRise = latestEpochSeen >= 0;
             latestEpochSeen = batch.epoch();
-            firstSequenceSeen = batch.firstSequence();
+            firstSeen = new FirstSequence(batch);
+        } else {
+            firstSeen().onAnother(batch);
         }
         long nowMillis = System.currentTimeMillis();
         usedAtMillis = nowMillis;
@@ -259,11 +268,14 @@ final class ProducerState {
         if (inDoubt != null && inDoubt.doubt.hasLostHolder()) {
             inDoubt.requireNew(batch, arrivedAtMillis);
         }
+        if (!firstSeen().isCertain() && stored.hasPeers() && goesOnFromFirstSeen(batch)) {
+            throw Refusals.notYet();
+        }
         if (batch.epoch() > epoch) {
             return settled.thenCompose(_ -> {
                 // A known producer begins each epoch at 0, as with Kafka. The Java client can send a new batch
                 // under the new epoch before those that it has renumbered.
-                boolean isKnown = hasSeenEpochRise || !runs.stream().allMatch(this::isForgotten);
+                boolean isKnown = isKnown();
                 runs.forEach(SequenceRun::end);
                 if (!runs.isEmpty()) {
                     earlierEpoch = earlierEpochOf(List.copyOf(runs));
@@ -273,12 +285,12 @@ final class ProducerState {
                 loggedAsNewAtMillis = 0;
                 runs.clear();
                 epoch = batch.epoch();
-                nextPosition = isKnown ? 0 : firstSequenceSeen;
+                nextPosition = isKnown ? 0 : firstSeen().get();
                 return send(topic, batch);
             });
         }
         if (nextPosition < 0) {
-            nextPosition = nearest(runs.getLast().firstPosition, firstSequenceSeen);
+            nextPosition = nearest(runs.getLast().firstPosition, firstSeen().get());
         }
         runs.removeIf(this::isForgotten);
         long position = nearest(nextPosition, batch.firstSequence());
@@ -291,6 +303,21 @@ final class ProducerState {
                 ? CompletableFuture.completedFuture(null)
                 : stored.storeStamp(partition, topic, batch);
         return stamped.thenCompose(_ -> endRunIfBeyondProof(position)).thenCompose(_ -> sendFrom(position, batch, 0));
+    }
+
+    private FirstSequence firstSeen() {
+        return Objects.requireNonNull(firstSeen);
+    }
+
+    /** Whether neither a run nor the start of an epoch fixes the producer's next number. */
+    private boolean goesOnFromFirstSeen(IncomingBatch batch) {
+        return batch.epoch() > epoch
+                ? !isKnown()
+                : nextPosition < 0 && (isForgotten(runs.getLast()) || SharedIds.isLongExpired(runs.getLast().id));
+    }
+
+    private boolean isKnown() {
+        return hasSeenEpochRise || !runs.stream().allMatch(this::isForgotten);
     }
 
     private @Nullable DoubtedBatches inDoubt() {

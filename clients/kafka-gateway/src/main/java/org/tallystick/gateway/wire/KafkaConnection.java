@@ -249,16 +249,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
     }
 
     private boolean takeNext() {
-        // One fetch at a time, or a client that never reads could have many large answers made.
+
         boolean hasRoom = channel.isWritable()
                 && unanswered.size() < (login.profile() == null ? 1 : MAX_UNANSWERED)
                 && unansweredBytes < RequestDecoder.MAX_BYTES
                 && (unanswered.isEmpty() || memory == null || memory.hasSpare());
-        if (unread.isEmpty()
-                || isPaused
-                || isHangingUp
-                || !hasRoom
-                || (isOf(ApiKeys.FETCH, unread.element().frame) && isFetching())) {
+        if (unread.isEmpty() || isPaused || isHangingUp || !hasRoom || mustWait(unread.element().frame)) {
             return false;
         }
         Unread next = unread.remove();
@@ -307,6 +303,14 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
 
     private static boolean isOf(ApiKeys api, ByteBuffer frame) {
         return frame.remaining() >= Short.BYTES && frame.getShort(0) == api.id;
+    }
+
+    /**
+     * One fetch is taken at a time, or a client that never reads could have many large answers made. An assignment is not made before its
+     * answer can be sent, because the consumer's session could end meanwhile, and its partitions go to another.
+     */
+    private boolean mustWait(ByteBuffer frame) {
+        return isOf(ApiKeys.FETCH, frame) ? isFetching() : isOf(ApiKeys.SYNC_GROUP, frame) && !unanswered.isEmpty();
     }
 
     private boolean isFetching() {

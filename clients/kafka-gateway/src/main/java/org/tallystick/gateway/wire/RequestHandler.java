@@ -27,6 +27,8 @@ public interface RequestHandler {
         /** Called at each login. Fails with {@link ServedElsewhereException} if the user must be turned away. */
         CompletableFuture<Void> admit(ClientProfile profile);
 
+        GatewayStanding standing();
+
         /** @param thread the connection's */
         RequestHandler open(
                 ClientProfile profile,

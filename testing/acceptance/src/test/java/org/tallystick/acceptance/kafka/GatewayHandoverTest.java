@@ -1,23 +1,25 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tallystick.config.ClientProfile;
-import org.tallystick.config.RosterFile;
+
+import java.io.IOException;
 import java.nio.file.Path;
-import org.apache.kafka.common.compress.Compression;
+import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
-import java.io.IOException;
-import org.junit.jupiter.api.AfterAll;
-import org.tallystick.client.model.Message;
-import java.time.Duration;
-import org.junit.jupiter.api.Timeout;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.client.NarrowLink;
+import org.tallystick.client.model.Message;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterFile;
+
 /** An app passes between gateways that both still run, or that cannot see each other. */
 @SuppressWarnings("NullAway.Init")
 @Tag("slow")
@@ -122,7 +124,9 @@ class GatewayHandoverTest {
 
                 load.assertThatAllIsLoggedOnceAndReadByOneOwner();
                 assertThat(second.hasSaid("This gateway serves")).isTrue();
-                assertThat(first.hasSaid("has taken over")).as("it has heard of that").isFalse();
+                assertThat(first.hasSaid("has taken over"))
+                        .as("it has heard of that")
+                        .isFalse();
                 assertThat(leaderNamedBy(one)).isEqualTo(other);
             }
         }

@@ -92,10 +92,12 @@ class LateHeartbeatTest {
             }
             first.signal("STOP");
 
-            try (var _ = rig.startGateway(GatewayRig.freePort(), folder.resolve("desk.profile")).awaitOutput("ready:")) {
+            try (var _ = rig.startGateway(GatewayRig.freePort(), folder.resolve("desk.profile"))
+                    .awaitOutput("ready:")) {
                 first.signal("CONT");
                 consumer.receive();
-                assertThat(outcomeOrHangUp(consumer, sync)).isIn("COORDINATOR_NOT_AVAILABLE", "NOT_COORDINATOR", "hung up");
+                assertThat(outcomeOrHangUp(consumer, sync))
+                        .isIn("COORDINATOR_NOT_AVAILABLE", "NOT_COORDINATOR", "hung up");
             }
         }
     }
@@ -120,12 +122,20 @@ class LateHeartbeatTest {
 
     private static SyncGroupRequestData syncAfter(AbstractResponse answer) {
         var joined = (JoinGroupResponseData) answer.data();
-        return new SyncGroupRequestData().setGroupId(GROUP).setMemberId(joined.memberId()).setGenerationId(joined.generationId());
+        return new SyncGroupRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId());
     }
 
     private static String outcomeOrHangUp(RawKafkaClient client, ApiMessage request) {
         try {
-            return answerTo(client, request).errorCounts().keySet().iterator().next().name();
+            return answerTo(client, request)
+                    .errorCounts()
+                    .keySet()
+                    .iterator()
+                    .next()
+                    .name();
         } catch (IOException e) {
             return "hung up";
         }

@@ -1,11 +1,12 @@
 package org.tallystick.acceptance.kafka;
 
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.ExecutorService;
-import java.io.IOException;
-import java.net.ServerSocket;
 import java.util.concurrent.Executors;
+
 /** Passes connections on to a gateway that advertises {@link LossyRelay#HOST}. Once it is closed they are refused, as by a firewall. */
 final class PortForward implements AutoCloseable {
     private final ServerSocket listener;
@@ -22,7 +23,8 @@ final class PortForward implements AutoCloseable {
     }
 
     private long pass(Socket near, int port) throws IOException {
-        try (near; var far = new Socket("127.0.0.1", port)) {
+        try (near;
+                var far = new Socket("127.0.0.1", port)) {
             var _ = threads.submit(() -> copy(near, far));
             return copy(far, near);
         }

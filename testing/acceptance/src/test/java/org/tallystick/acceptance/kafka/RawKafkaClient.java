@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.apache.kafka.common.message.MetadataResponseData;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -211,9 +211,10 @@ final class RawKafkaClient implements AutoCloseable {
 
     /** The ID under which the gateway lists itself. */
     int askForBrokerId() throws IOException {
- return askForBroker().nodeId(); }
+        return askForBroker().nodeId();
+    }
 
- MetadataResponseData.MetadataResponseBroker askForBroker() throws IOException {
+    MetadataResponseData.MetadataResponseBroker askForBroker() throws IOException {
         send(encode(new MetadataRequestData(), METADATA_VERSION));
         var answer = (MetadataResponse)
                 AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.METADATA, METADATA_VERSION, "", 1));
