@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.roster.Names;
 import picocli.CommandLine.Option;
 
@@ -39,13 +40,28 @@ final class GatewayTopicOptions {
     @Option(names = "--encrypted", description = "Encrypt every topic that its apps create.")
     private boolean encrypts;
 
+    // It lets apps run that count on Kafka's auto.create.topics.enable. It is off by default, because a mistyped name
+    // then makes a topic that only a quorum can delete. Turn it on for tests. See journal/kafkas-toolbox.md.
+    @Option(
+            names = "--auto-create-topics",
+            paramLabel = "PARTITIONS",
+            arity = "0..1",
+            fallbackValue = "1",
+            description =
+                    "Create a topic when a client first asks for it, with one partition or this many. Default: none is created.")
+    private int partitionsOnFirstUse;
+
     TopicPolicy policy(boolean hasUsers) {
+        if (partitionsOnFirstUse < 0 || partitionsOnFirstUse > CreateTopic.MAX_PARTITIONS) {
+            throw new CommandException("--auto-create-topics takes 1 to 10000 partitions.");
+        }
         commonTopics.stream().filter(name -> !name.equals(TopicPolicy.ALL)).forEach(Names::require);
         return new TopicPolicy(
                 Set.copyOf(commonTopics),
                 byUser("--publishers", publishers, hasUsers),
                 byUser("--readers", readers, hasUsers),
-                encrypts);
+                encrypts,
+                partitionsOnFirstUse);
     }
 
     private static Map<String, AppSet> byUser(String option, List<String> given, boolean hasUsers) {

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.groups.GroupCoordinator;
@@ -224,7 +225,8 @@ public final class Gateway implements AutoCloseable {
                 app,
                 claim,
                 new ProduceHandler(app, claim, thread, options.producerIdle()),
-                new GroupCoordinator(app, claim, thread));
+                new GroupCoordinator(app, claim, thread),
+                new TopicsOnFirstUse(app));
         String name = app.name();
         meters.addApp(name, () -> holdsClaimOf(name));
         claim.lost().thenAccept(reason -> stopServing(profile, shared, reason));

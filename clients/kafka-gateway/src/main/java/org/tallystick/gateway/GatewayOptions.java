@@ -45,14 +45,14 @@ public record GatewayOptions(
         }
     }
 
-    /** For a local exchange: without TLS or passwords, and with all common topics. Port 0 takes any that is free. */
+    /** For a local exchange: without TLS or passwords, with all common topics, and with topics made on first use. Port 0 takes any that is free. */
     public static GatewayOptions onLoopback(int port, ClientProfile profile) {
         return new GatewayOptions(
                 new InetSocketAddress("127.0.0.1", port),
                 "127.0.0.1",
                 new LoginPolicy.Open(profile),
                 DEFAULT_PRODUCER_IDLE,
-                TopicPolicy.ALL_COMMON_TOPICS,
+                TopicPolicy.LOCAL,
                 List.of());
     }
 }

@@ -4,14 +4,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.tallystick.gateway.admin.ClusterMetadata;
 import org.tallystick.gateway.admin.TopicAdmin;
+import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
@@ -41,7 +45,12 @@ import org.tallystick.gateway.wire.ServedElsewhereException;
 /** Sends each request of one connection to the part that answers it. */
 final class RequestRouter implements RequestHandler {
     /** What the connections of one app share. */
-    record Shared(GatewayApp app, ServingClaim claim, ProduceHandler produce, GroupCoordinator coordinator) {}
+    record Shared(
+            GatewayApp app,
+            ServingClaim claim,
+            ProduceHandler produce,
+            GroupCoordinator coordinator,
+            TopicsOnFirstUse newTopics) {}
 
     private final Shared shared;
     private final PeerGateways peers;
@@ -91,7 +100,9 @@ final class RequestRouter implements RequestHandler {
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata ->
-                clusterFor(software)
+                shared.newTopics
+                        .createMissing(metadata, memory.user())
+                        .thenCompose(_ -> clusterFor(software))
                         .thenCompose(shown -> shown.metadata(app, metadata))
                         .thenApply(this::inTheClientsOrder);
             case DescribeClusterRequest _ -> clusterFor(software).thenApply(shown -> shown.describe(app));
@@ -99,6 +110,15 @@ final class RequestRouter implements RequestHandler {
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
+            // librdkafka would wait in silence for a broker that offers this.
+            case ConsumerGroupHeartbeatRequest _ ->
+                CompletableFuture.completedFuture(new ConsumerGroupHeartbeatResponseData()
+                        .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+                        .setErrorMessage("Tallystick's gateway needs group.protocol=classic."));
+            // MirrorMaker 2 takes this error to mean that there are none to copy.
+            case DescribeAclsRequest _ ->
+                CompletableFuture.failedFuture(Errors.SECURITY_DISABLED.exception(
+                        "There are no ACLs. A topic's settings show its publishers and readers."));
             case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->
                 CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
             default ->

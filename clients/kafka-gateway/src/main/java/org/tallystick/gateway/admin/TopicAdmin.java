@@ -1,6 +1,7 @@
 package org.tallystick.gateway.admin;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,10 +23,11 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Failure;
 import org.tallystick.gateway.fetch.ReceiptTopics;
@@ -36,10 +38,10 @@ import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.TopicCreationRules;
+import org.tallystick.ledger.roster.Names;
 
 /** Creates and describes topics, under the exchange's own rules. */
 public final class TopicAdmin {
-    private static final byte SET_FOR_TOPIC = DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id();
 
     /** What a dry run has found, by the topics' names. */
     private record Verdicts(Set<String> existing, Map<String, String> objections, boolean possiblyStale) {
@@ -70,7 +72,9 @@ public final class TopicAdmin {
         var answer = (DeleteTopicsResponseData)
                 request.getErrorResponse(needsAProposal()).data();
         answer.responses()
-                .forEach(topic -> topic.setErrorMessage(needsAProposal().getMessage()));
+                .forEach(topic -> topic.setErrorMessage(
+                        "Nothing was deleted, because that takes a quorum of members. Whoever holds your member's authority key can ask them with `tally propose delete-topic "
+                                + topic.name() + "`."));
         return answer;
     }
 
@@ -142,7 +146,7 @@ public final class TopicAdmin {
     }
 
     /** Every member holds every partition, so the replication factor is not looked at. */
-    private static CreateTopic commandOf(CreatableTopic asked, TopicPolicy policy, String user) {
+    static CreateTopic commandOf(CreatableTopic asked, TopicPolicy policy, String user) {
         if (!asked.assignments().isEmpty()) {
             throw new InvalidReplicaAssignmentException(
                     "Every member holds every partition, so replicas cannot be assigned.");
@@ -150,7 +154,15 @@ public final class TopicAdmin {
         if (ReceiptTopics.isReceiptsTopic(asked.name())) {
             throw new InvalidTopicException("The gateway keeps names that begin so for receipts.");
         }
-        int partitions = asked.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS ? 1 : asked.numPartitions();
+        int partitions = asked.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS
+                ? policy.usualPartitions()
+                : asked.numPartitions();
+        if (!Names.isValid(asked.name())) {
+            throw GatewayApp.invalidName();
+        }
+        if (partitions < 1 || partitions > CreateTopic.MAX_PARTITIONS) {
+            throw Errors.INVALID_PARTITIONS.exception("A topic has 1 to 10,000 partitions.");
+        }
         return new TopicSettings(asked.configs())
                 .commandFor(
                         asked.name(),
@@ -173,24 +185,28 @@ public final class TopicAdmin {
     }
 
     private static CompletableFuture<DescribeConfigsResult> settings(GatewayApp app, DescribeConfigsResource asked) {
-        if (asked.resourceType() != ConfigResource.Type.TOPIC.id()) {
-            return CompletableFuture.completedFuture(new DescribeConfigsResult());
-        }
-        return app.usableTopic(asked.resourceName())
-                .thenApply(topic -> new DescribeConfigsResult()
-                        .setConfigs(TopicSettings.of(topic).entrySet().stream()
-                                .map(setting -> shown(setting.getKey(), setting.getValue()))
-                                .filter(setting -> asked.configurationKeys() == null
-                                        || asked.configurationKeys().isEmpty()
-                                        || asked.configurationKeys().contains(setting.name()))
-                                .toList()));
+        return switch (ConfigResource.Type.forId(asked.resourceType())) {
+            case TOPIC ->
+                app.usableTopic(asked.resourceName())
+                        .thenApply(topic -> shown(TopicSettings.of(topic), asked, ConfigSource.TOPIC_CONFIG));
+            case BROKER ->
+                CompletableFuture.completedFuture(
+                        shown(TopicSettings.defaultsUnder(app.policy()), asked, ConfigSource.STATIC_BROKER_CONFIG));
+            default -> CompletableFuture.completedFuture(new DescribeConfigsResult());
+        };
     }
 
-    private static DescribeConfigsResourceResult shown(String name, String value) {
-        return new DescribeConfigsResourceResult()
-                .setName(name)
-                .setValue(value)
-                .setReadOnly(true)
-                .setConfigSource(SET_FOR_TOPIC);
+    private static DescribeConfigsResult shown(
+            Map<String, String> settings, DescribeConfigsResource asked, ConfigSource source) {
+        List<String> wanted = asked.configurationKeys();
+        return new DescribeConfigsResult()
+                .setConfigs(settings.entrySet().stream()
+                        .filter(setting -> wanted == null || wanted.isEmpty() || wanted.contains(setting.getKey()))
+                        .map(setting -> new DescribeConfigsResourceResult()
+                                .setName(setting.getKey())
+                                .setValue(setting.getValue())
+                                .setReadOnly(true)
+                                .setConfigSource(source.id()))
+                        .toList());
     }
 }

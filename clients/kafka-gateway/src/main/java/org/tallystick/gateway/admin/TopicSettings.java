@@ -11,6 +11,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
+import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -191,6 +192,19 @@ final class TopicSettings {
         shown.put(PUBLISHERS, String.join(",", topic.access().publishers().entries()));
         shown.put(READERS, String.join(",", topic.access().readers().entries()));
         return shown;
+    }
+
+    /** What a new topic gets, under the names of a broker's settings. Frameworks and consoles ask for these. */
+    static Map<String, String> defaultsUnder(TopicPolicy policy) {
+        return new TreeMap<>(Map.ofEntries(
+                Map.entry("auto.create.topics.enable", Boolean.toString(policy.partitionsOnFirstUse() > 0)),
+                Map.entry("delete.topic.enable", "false"),
+                Map.entry("log.cleanup.policy", DELETE),
+                Map.entry("log.message.timestamp.type", CREATE_TIME),
+                Map.entry("log.retention.bytes", limitText(Retention.DEFAULT.bytes())),
+                Map.entry("log.retention.ms", limitText(Retention.DEFAULT.millis())),
+                Map.entry("message.max.bytes", Integer.toString(Content.MAX_VALUE_BYTES)),
+                Map.entry("num.partitions", Integer.toString(policy.usualPartitions()))));
     }
 
     private static String limitText(long limit) {

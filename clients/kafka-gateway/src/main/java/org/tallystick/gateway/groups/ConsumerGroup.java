@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -28,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConsumerGroup {
     private static final int MAX_CONSUMERS = 1000;
+    private static final int MIN_TIMEOUT_MILLIS = 500;
     private static final int MAX_TIMEOUT_MILLIS = 30 * 60 * 1000;
 
     /** Lets consumers that start together make one rebalance. */
@@ -79,19 +79,26 @@ final class ConsumerGroup {
     }
 
     CompletableFuture<JoinGroupResponseData> join(
-            JoinGroupRequestData request, short version, GroupCoordinator.Caller caller, long nowMillis) {
-        Errors objection = objectionTo(request);
+            JoinGroupRequestData request,
+            short version,
+            GroupCoordinator.Caller caller,
+            OfferedIds offered,
+            long nowMillis) {
+        Errors objection = objectionTo(request, offered.take(request.memberId()));
         if (objection != Errors.NONE) {
             return CompletableFuture.completedFuture(new JoinGroupResponseData().setErrorCode(objection.code()));
         }
+        if (JoinGroupRequest.requiresKnownMemberId(request, version)) {
+            return CompletableFuture.completedFuture(new JoinGroupResponseData()
+                    .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
+                    .setMemberId(offered.offerTo(caller.clientId())));
+        }
         GroupConsumer consumer = consumers.get(request.memberId());
         if (consumer == null) {
-            String clientId = caller.clientId();
+
             awaited.remove(request.memberId(), request.groupInstanceId());
             consumer = new GroupConsumer(
-                    request.memberId().isEmpty()
-                            ? clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID()
-                            : request.memberId(),
+                    request.memberId().isEmpty() ? OfferedIds.newId(caller.clientId()) : request.memberId(),
                     caller,
                     request);
             GroupConsumer earlier = holderOf(request.groupInstanceId()).orElse(null);
@@ -147,16 +154,15 @@ final class ConsumerGroup {
                 .toList();
     }
 
-    private Errors objectionTo(JoinGroupRequestData request) {
-        if (request.sessionTimeoutMs() < 1 || request.sessionTimeoutMs() > MAX_TIMEOUT_MILLIS) {
+    private Errors objectionTo(JoinGroupRequestData request, boolean hasOfferedId) {
+        if (request.sessionTimeoutMs() < MIN_TIMEOUT_MILLIS || request.sessionTimeoutMs() > MAX_TIMEOUT_MILLIS) {
             return Errors.INVALID_SESSION_TIMEOUT;
         }
-        if (!request.memberId().isEmpty()
-                && !consumers.containsKey(request.memberId())
-                && !awaited.contains(request.memberId())) {
+        boolean isNew = hasOfferedId || request.memberId().isEmpty();
+        if (!isNew && !consumers.containsKey(request.memberId()) && !awaited.contains(request.memberId())) {
             return unknown(request.groupInstanceId());
         }
-        if (request.memberId().isEmpty() && consumers.size() >= MAX_CONSUMERS) {
+        if (isNew && consumers.size() >= MAX_CONSUMERS) {
             return Errors.GROUP_MAX_SIZE_REACHED;
         }
         List<GroupConsumer> others = consumers.values().stream()

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -45,6 +47,7 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.admin.AuthorizedOperations;
@@ -88,6 +91,7 @@ public final class GroupCoordinator {
     private final StepQueue order;
 
     private final CommitOrder commitOrder = new CommitOrder();
+    private final OfferedIds offeredIds = new OfferedIds();
     private final OffsetStore offsetStore;
     private final Future<?> ticks;
     private boolean hasInherited;
@@ -221,7 +225,8 @@ public final class GroupCoordinator {
                                 .thenAccept(bookmark -> offsets.bookmarks.put(asked.getKey(), bookmark))
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
-                                    if (!OffsetMessages.isUnreadable(cause)) {
+                                    if (!OffsetMessages.isUnreadable(cause)
+                                            && !(cause instanceof OffsetMetadataTooLarge)) {
                                         throw cause;
                                     }
                                     offsets.objections.put(asked.getKey(), Errors.forException(cause));
@@ -232,6 +237,9 @@ public final class GroupCoordinator {
 
     /** Kafka's -1 means no offset. The start is stored as the offset that it has now, so a native reader can go on from it too. */
     private CompletableFuture<Optional<Bookmark>> bookmarkOf(TopicPartition asked, Commit commit) {
+        if (commit.note().getBytes(StandardCharsets.UTF_8).length > Bookmarks.MAX_NOTE_BYTES) {
+            return CompletableFuture.failedFuture(new OffsetMetadataTooLarge("An offset's metadata may have 4 KiB."));
+        }
         return app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
                 .thenCompose(partition -> commit.offset() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                         ? app.client()
@@ -248,7 +256,8 @@ public final class GroupCoordinator {
         }
         inherit();
         return switch (request.data()) {
-            case JoinGroupRequestData join -> group(join.groupId()).join(join, request.version(), caller, now());
+            case JoinGroupRequestData join ->
+                group(join.groupId()).join(join, request.version(), caller, offeredIds, now());
             // This answer gives the consumer its partitions.
             case SyncGroupRequestData sync ->
                 group(sync.groupId()).sync(sync, now()).thenComposeAsync(this::onceStored, thread);

@@ -1,6 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -43,9 +41,7 @@ final class OffsetMessages {
         for (OffsetCommitRequestTopic topic : request.topics()) {
             for (OffsetCommitRequestPartition commit : topic.partitions()) {
                 String note = Objects.requireNonNullElse(commit.committedMetadata(), "");
-                if (note.getBytes(StandardCharsets.UTF_8).length > Bookmarks.MAX_NOTE_BYTES) {
-                    throw new OffsetMetadataTooLarge("An offset's metadata may have 4 KiB.");
-                }
+
                 long offset = commit.committedOffset();
                 if (commit.partitionIndex() < 0
                         || offset < ListOffsetsRequest.EARLIEST_TIMESTAMP

@@ -107,8 +107,7 @@ public final class GatewayApp {
     /** As it was a few seconds ago. Fails with Kafka's error if there is no such topic, or this gateway does not serve it. */
     public CompletableFuture<Topic> topic(@Nullable String topic) {
         if (topic == null || !Names.isValid(topic)) {
-            return CompletableFuture.failedFuture(new InvalidTopicException(
-                    "A topic's name is 1 to 249 letters, digits, dots, dashes and underscores."));
+            return CompletableFuture.failedFuture(invalidName());
         }
         if (System.nanoTime() - refreshedAtNanos > REFRESH_NANOS) {
             refresh();
@@ -126,6 +125,10 @@ public final class GatewayApp {
                     }
                     return found;
                 });
+    }
+
+    public static InvalidTopicException invalidName() {
+        return new InvalidTopicException("A topic's name is 1 to 249 letters, digits, dots, dashes and underscores.");
     }
 
     /** Most of Kafka's answers have no room for a reason, so the operator is told too. */

@@ -13,15 +13,20 @@ import org.tallystick.ledger.governance.Topic;
  * @param publishers those of a new topic whose creator names none, by user or for {@link #ALL}. Without an entry they are the member's apps
  * @param readers likewise
  * @param encrypts whether every new topic is encrypted
+ * @param partitionsOnFirstUse those of a topic that is created because a client asks for it. With 0, none is
  */
 public record TopicPolicy(
-        Set<String> commonTopics, Map<String, AppSet> publishers, Map<String, AppSet> readers, boolean encrypts) {
+        Set<String> commonTopics,
+        Map<String, AppSet> publishers,
+        Map<String, AppSet> readers,
+        boolean encrypts,
+        int partitionsOnFirstUse) {
     public static final String ALL = "*";
 
-    public static final TopicPolicy DEFAULT = new TopicPolicy(Set.of(), Map.of(), Map.of(), false);
+    public static final TopicPolicy DEFAULT = new TopicPolicy(Set.of(), Map.of(), Map.of(), false, 0);
 
     /** For an exchange whose members are all one person's. */
-    public static final TopicPolicy ALL_COMMON_TOPICS = new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false);
+    public static final TopicPolicy LOCAL = new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, 1);
 
     public TopicPolicy {
         commonTopics = Set.copyOf(commonTopics);
@@ -36,6 +41,11 @@ public record TopicPolicy(
                 || commonTopics.contains(topic.name())
                 // Its apps count on secrecy, and whoever owns a topic reads it.
                 || (commonTopics.contains(ALL) && !encrypts);
+    }
+
+    /** For a topic whose creator names no number. */
+    public int usualPartitions() {
+        return Math.max(1, partitionsOnFirstUse);
     }
 
     public @Nullable AppSet publishersFor(String user) {
