@@ -170,6 +170,11 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().receiptAt(partition, offset));
     }
 
+    /** The same for this offset and those after it, far faster than one by one. Beyond the first, they take about so many bytes at most. */
+    public CompletableFuture<List<Receipt>> receiptsFrom(TopicPartition partition, long offset, int aboutBytes) {
+        return call(() -> driver.engine.queries().receiptsFrom(partition, offset, aboutBytes));
+    }
+
     /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */
     public CompletableFuture<Long> offsetAt(TopicPartition partition, long timeMillis) {
         return call(() -> driver.engine.queries().offsetAt(partition, timeMillis));

@@ -37,6 +37,7 @@ import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
@@ -59,6 +60,7 @@ final class RequestRouter implements RequestHandler {
     private final ConnectionHandle connection;
 
     private final FetchHandler fetchHandler;
+    private final ListOffsetsHandler offsetsHandler;
     private final MemoryShare memory;
     private final ProduceHandler.Connection producing;
 
@@ -76,8 +78,10 @@ final class RequestRouter implements RequestHandler {
         this.clientHost = clientHost;
         this.connection = connection;
         this.memory = memory;
-        this.producing = shared.produce.connect(memory, thread, inflow);
-        this.fetchHandler = new FetchHandler(shared.app, memory, thread);
+        var waits = new GroupWaits(shared.app, thread);
+        this.producing = shared.produce.connect(memory, thread, inflow, waits);
+        this.offsetsHandler = new ListOffsetsHandler(shared.app, memory, thread, waits);
+        this.fetchHandler = new FetchHandler(shared.app, memory, thread, waits);
     }
 
     @Override
@@ -97,7 +101,7 @@ final class RequestRouter implements RequestHandler {
             when standsBy -> shared.produce.newProducerIdForTheHolder(producer, connection);
             case ProduceRequest produce -> producing.answer(produce, software, beganAtNanos);
             case FetchRequest fetch -> fetchHandler.answer(fetch);
-            case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
+            case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata ->
                 shared.newTopics
@@ -167,5 +171,6 @@ final class RequestRouter implements RequestHandler {
     public void close() {
         producing.close();
         fetchHandler.close();
+        offsetsHandler.close();
     }
 }

@@ -39,6 +39,8 @@ final class BatchLookup {
     private final Scheduler.Alarm next;
     private final long deadlineMicros;
     private final List<Integer> order;
+    private int furtherBatches;
+    private int softLimitBytes = Limits.KIB;
     private int tries;
     private boolean isAskingWhetherTrimmed;
     private boolean isDone;
@@ -83,6 +85,13 @@ final class BatchLookup {
                 .toList();
     }
 
+    /** Asks for so many of the next batches too, as far as they fit. A member may send fewer. */
+    BatchLookup withFurther(int batches, int bytes) {
+        furtherBatches = batches;
+        softLimitBytes = Math.max(Limits.KIB, bytes);
+        return this;
+    }
+
     /** Empty if the batch is proven to have expired meanwhile. */
     CompletableFuture<Optional<VerifiedRange>> start() {
         askNext();
@@ -105,8 +114,10 @@ final class BatchLookup {
         next.setIn(ROUND_MICROS);
         link.ask(where, answer -> {
             if (!isDone && answer instanceof ToClient.Located located && located.height() > 0) {
-                long height = located.height();
-                link.ask(id -> new ToNode.Fetch(id, partition, height - 1, height, Limits.KIB), this::onFetched);
+                long height = Math.min(located.height(), Long.MAX_VALUE - furtherBatches);
+                link.ask(
+                        id -> new ToNode.Fetch(id, partition, height - 1, height + furtherBatches, softLimitBytes),
+                        this::onFetched);
             }
         });
     }

@@ -116,21 +116,57 @@ public final class LogQueries {
     public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition name, long offset) {
         return in(
                 name,
-                place -> extent(place).thenCompose(extent -> {
-                    LogSpan span = extent.span();
-                    if (span.holds(offset)) {
-                        return receiptAt(place, offset, extent.heads());
-                    }
-                    if (span.possiblyStale() && offset >= span.end().nextOffset()) {
-                        throw tooFew(place);
-                    }
-                    return CompletableFuture.completedFuture(Optional.empty());
-                }));
+                place -> extent(place)
+                        .thenCompose(extent -> isKept(place, extent.span(), offset)
+                                ? receiptAt(place, offset, extent.heads())
+                                : CompletableFuture.completedFuture(Optional.empty())));
     }
 
     private CompletableFuture<Optional<Receipt>> receiptAt(Place place, long offset, ProvenHead heads) {
         return rangeAt(place, offset, heads, trimOffset -> {})
                 .thenApply(found -> found.map(range -> topics.receiptFor(range.recordAt(offset))));
+    }
+
+    /** Empty if the log has not reached the offset, or has trimmed it. */
+    public CompletableFuture<List<Receipt>> receiptsFrom(TopicPartition name, long offset, int aboutBytes) {
+        var run = new ReceiptRun(offset, aboutBytes);
+        return in(
+                name,
+                place -> extent(place)
+                        .thenCompose(extent -> isKept(place, extent.span(), offset)
+                                ? extend(run, place, extent)
+                                : CompletableFuture.completedFuture(run.receipts())));
+    }
+
+    private CompletableFuture<List<Receipt>> extend(ReceiptRun run, Place place, Extent extent) {
+        long offset = run.nextOffset();
+        return lookupOf(
+                        place,
+                        offset,
+                        range ->
+                                range.firstBatchHolds(offset) && !extent.heads().disowns(range),
+                        trimPoint -> {})
+                .withFurther(ReceiptRun.FURTHER_BATCHES, run.roomBytes())
+                .start()
+                .thenCompose(found -> {
+                    found.ifPresent(
+                            range -> range.forRecordsFrom(offset, logged -> run.add(topics.receiptFor(logged))));
+                    // Among members that do not answer, each look-up can take seconds.
+                    return found.isPresent()
+                                    && run.roomBytes() > 0
+                                    && extent.span().holds(run.nextOffset())
+                                    && !extent.span().possiblyStale()
+                            ? extend(run, place, extent)
+                            : CompletableFuture.completedFuture(run.receipts());
+                });
+    }
+
+    /** @throws ClientException if too few members have answered to tell */
+    private boolean isKept(Place place, LogSpan span, long offset) {
+        if (span.possiblyStale() && offset >= span.end().nextOffset()) {
+            throw tooFew(place);
+        }
+        return span.holds(offset);
     }
 
     /** The proof of the partition's topic and group, under the present keys of group 0. */
@@ -158,19 +194,23 @@ public final class LogQueries {
 
     private CompletableFuture<Optional<VerifiedRange>> lookUp(
             Place place, long offset, Predicate<VerifiedRange> isWanted, Consumer<Position> onTrimPoint) {
+        return lookupOf(place, offset, isWanted, onTrimPoint).start();
+    }
+
+    private BatchLookup lookupOf(
+            Place place, long offset, Predicate<VerifiedRange> isWanted, Consumer<Position> onTrimPoint) {
         return new BatchLookup(
-                        scheduler,
-                        trusted,
-                        routes.main(place.group()),
-                        place.partition(),
-                        id -> new ToNode.Locate(id, place.partition(), offset),
-                        isWanted,
-                        () -> extent(place).thenApply(later -> {
-                            Position trimPoint = later.span().start();
-                            onTrimPoint.accept(trimPoint);
-                            return offset < trimPoint.nextOffset();
-                        }))
-                .start();
+                scheduler,
+                trusted,
+                routes.main(place.group()),
+                place.partition(),
+                id -> new ToNode.Locate(id, place.partition(), offset),
+                isWanted,
+                () -> extent(place).thenApply(later -> {
+                    Position trimPoint = later.span().start();
+                    onTrimPoint.accept(trimPoint);
+                    return offset < trimPoint.nextOffset();
+                }));
     }
 
     /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */

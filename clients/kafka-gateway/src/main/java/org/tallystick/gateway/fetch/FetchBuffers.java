@@ -5,42 +5,41 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.client.Subscriber;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
-import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.QuorumContact;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 
-/** One connection's subscriber, and what it has read ahead. Apart from the handler, the connection's thread does all. */
-final class FetchBuffers implements MessageHandler {
+/**
+ * What has been read ahead for one connection, whose thread does all.
+ *
+ * <p>One subscriber reads all its partitions at first. If the consumer falls behind in some while it has caught up in others, those move to
+ * a second subscriber. That one is paused when the buffers are full, so new records in the others do not wait behind them.
+ */
+final class FetchBuffers {
     private static final Logger LOG = LoggerFactory.getLogger(FetchBuffers.class);
     private static final long FULL_BYTES = 16L * Limits.MIB;
 
-    /** A subscriber's connections, and what may still arrive once it is paused. */
-    private static final long SUBSCRIBER_BYTES = 256L * Limits.KIB;
-
-    private static final long WINDOW_BYTES = 4L * Limits.MIB;
+    /** What the partitions that are not behind may hold beyond that. */
+    private static final long LIVE_BYTES = Limits.MIB;
 
     /** Reading further ahead than this takes only memory that the user has to spare. */
     private static final long NEEDED_BYTES = 2L * Limits.MIB;
@@ -53,43 +52,44 @@ final class FetchBuffers implements MessageHandler {
     /** A connection with many partitions asks for at most 200 outdated spans a second. */
     private static final long NANOS_PER_RENEWAL = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private record Unreadable(Message message, String why) {}
-
     private final GatewayApp app;
     private final MemoryShare memory;
     private final ScheduledExecutorService thread;
+    private final GroupWaits waits;
     private final Runnable onNews;
     private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
-    /** Messages and gaps from the client's thread, in order. */
-    private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
-
-    private final AtomicBoolean isDrainDue = new AtomicBoolean();
-    private @Nullable Subscriber subscriber;
+    final Feed live;
+    private final Feed backlog;
     private @Nullable Future<?> contactTimer;
     private int contactRounds;
-    private long bytes;
     private long chargedBytes;
-    private boolean isPaused;
-    private long pauseEndedAtNanos = System.nanoTime();
 
-    FetchBuffers(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, Runnable onNews) {
+    FetchBuffers(
+            GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, GroupWaits waits, Runnable onNews) {
+        this.waits = waits;
         this.app = app;
         this.memory = memory;
         this.thread = thread;
         this.onNews = onNews;
+        this.live = new Feed(app, thread, this::drain);
+        this.backlog = new Feed(app, thread, this::drain);
     }
 
     /** The buffer that begins at this offset. It is started if the consumer is new to the partition, or has jumped. */
     PartitionBuffer at(TopicPartition partition, long offset) {
         PartitionBuffer buffer = buffers.get(partition);
-        long before = buffer == null ? 0 : buffer.bytes();
         if (buffer == null || !buffer.skipTo(offset)) {
-            buffer = new PartitionBuffer(offset, () -> isPaused ? System.nanoTime() : pauseEndedAtNanos);
+            if (buffer != null) {
+                buffer.release();
+                backlog.unsubscribe(partition);
+            }
+            buffer = new PartitionBuffer(offset, live);
             buffers.put(partition, buffer);
             start(partition, buffer);
+        } else if (backlog.isPaused() && buffer.feed().equals(backlog) && buffer.hasCaughtUp()) {
+            buffer.moveTo(live);
         }
-        bytes += buffer.bytes() - before;
         buffer.askedAtNanos = System.nanoTime();
         renewStaleSpan(partition, buffer);
         return buffer;
@@ -161,12 +161,13 @@ final class FetchBuffers implements MessageHandler {
                 .thenCompose(_ -> app.topic(partition.topic()))
                 .thenComposeAsync(
                         topic -> {
+                            waits.noteUseOf(topic.groupOf(partition.partition()));
                             buffer.contact = app.contactWith(topic.groupOf(partition.partition()));
                             if (offset >>> 61 != 0) {
                                 throw new OffsetOutOfRangeException(offset + " is not an offset.");
                             }
                             if (buffer.equals(buffers.get(partition))) {
-                                subscriber().seek(partition, Start.offset(offset));
+                                startReading(partition, offset);
                             }
                             return spanReaching(partition, buffer, offset);
                         },
@@ -204,15 +205,18 @@ final class FetchBuffers implements MessageHandler {
         return span;
     }
 
-    private Subscriber subscriber() {
-        if (subscriber == null) {
-            if (!charge(bytes + SUBSCRIBER_BYTES)) {
+    private void startReading(TopicPartition partition, long offset) {
+        if (!live.isOpen()) {
+            if (!charge(bytes() + Feed.SUBSCRIBER_BYTES)) {
                 throw new ReplicaNotAvailableException(memory.describeLack());
             }
-            subscriber = app.client().newSubscriber(this);
             contactTimer = thread.scheduleWithFixedDelay(this::keepUpContacts, 1, 1, TimeUnit.SECONDS);
         }
-        return subscriber;
+        live.seek(partition, Start.offset(offset));
+    }
+
+    private long bytes() {
+        return live.bytes + backlog.bytes;
     }
 
     /**
@@ -222,14 +226,34 @@ final class FetchBuffers implements MessageHandler {
      * @param isStarving whether those that it asked for just now have nothing
      */
     void tidy(long askedAtNanos, boolean isStarving) {
-        long keptSince = isStarving && bytes >= FULL_BYTES ? askedAtNanos : askedAtNanos - FORGET_NANOS;
+        long keptSince = isStarving && bytes() >= FULL_BYTES ? askedAtNanos : askedAtNanos - FORGET_NANOS;
         buffers.entrySet().stream()
                 .filter(entry -> entry.getValue().askedAtNanos - keptSince < 0
                         && !entry.getValue().hasDiverged())
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::drop);
+        if (live.isOpen() && (live.isPaused() || isLiveFull())) {
+            setBacklogsAside();
+        }
         setFlow();
+    }
+
+    private boolean isLiveFull() {
+        return bytes() >= FULL_BYTES && live.bytes >= LIVE_BYTES;
+    }
+
+    /** Those that stay hold half of {@link #LIVE_BYTES} at most. */
+    private void setBacklogsAside() {
+        List<PartitionBuffer> together = buffers.values().stream()
+                .filter(buffer -> buffer.feed().equals(live))
+                .toList();
+        if (together.stream()
+                .anyMatch(buffer -> buffer.bytes() == 0 && buffer.error == null && !buffer.isFarBehind())) {
+            together.stream()
+                    .filter(buffer -> buffer.bytes() > LIVE_BYTES / 2 / together.size())
+                    .forEach(buffer -> buffer.moveTo(backlog));
+        }
     }
 
     /** Lets the partition start afresh after an error, unless that would go on from a branch of the log that is lost. */
@@ -242,9 +266,9 @@ final class FetchBuffers implements MessageHandler {
 
     private void drop(TopicPartition partition) {
         PartitionBuffer buffer = buffers.remove(partition);
-        bytes -= buffer == null ? 0 : buffer.bytes();
-        if (buffer != null && subscriber != null) {
-            subscriber.unsubscribe(partition);
+        if (buffer != null) {
+            buffer.release();
+            buffer.feed().unsubscribe(partition);
         }
     }
 
@@ -253,7 +277,7 @@ final class FetchBuffers implements MessageHandler {
         long more = total - chargedBytes;
         if (more < 0) {
             memory.give(-more);
-        } else if (more > 0 && !(bytes < NEEDED_BYTES ? memory.take(more) : memory.takeSpare(more))) {
+        } else if (more > 0 && !(bytes() < NEEDED_BYTES ? memory.take(more) : memory.takeSpare(more))) {
             return false;
         }
         chargedBytes = total;
@@ -265,76 +289,44 @@ final class FetchBuffers implements MessageHandler {
         buffers.values().forEach(buffer -> buffer.error = new ReplicaNotAvailableException("Reading was interrupted."));
     }
 
-    private void closeSubscriber() {
-        if (subscriber != null) {
-            subscriber.close();
-            Objects.requireNonNull(contactTimer).cancel(false);
+    private void closeFeeds() {
+        if (contactTimer != null) {
+            contactTimer.cancel(false);
         }
-        subscriber = null;
-        pauseEndedAtNanos = System.nanoTime();
-        isPaused = false;
+        live.close();
+        backlog.close();
     }
 
     private void setFlow() {
-        long reserve = subscriber == null ? 0 : SUBSCRIBER_BYTES + (bytes >= FULL_BYTES ? WINDOW_BYTES : 0);
-        if (!charge(bytes + reserve)) {
+        boolean isFull = bytes() >= FULL_BYTES;
+        if (!charge(bytes() + live.reserveBytes(isLiveFull()) + backlog.reserveBytes(isFull))) {
             // Pausing would not do, because a paused subscriber still fills its window.
-            closeSubscriber();
+            closeFeeds();
             interrupt();
-            memory.takeAnyway(bytes - chargedBytes);
-            chargedBytes = bytes;
+            memory.takeAnyway(bytes() - chargedBytes);
+            chargedBytes = bytes();
         }
-        if (subscriber != null && isPaused != bytes >= FULL_BYTES) {
-            isPaused = !isPaused;
-            pauseEndedAtNanos = System.nanoTime();
-            if (isPaused) {
-                subscriber.pauseAll();
-            } else {
-                subscriber.resumeAll();
-            }
-        }
+        live.setPaused(isLiveFull());
+        backlog.setPaused(isFull);
     }
 
-    @Override
-    public void onMessage(Message message) {
-        pass(message);
+    /** Null if the partition has left that feed. */
+    private @Nullable PartitionBuffer bufferOf(Feed feed, TopicPartition partition) {
+        PartitionBuffer buffer = buffers.get(partition);
+        return buffer != null && buffer.feed().equals(feed) ? buffer : null;
     }
 
-    @Override
-    public void onGap(Gap gap) {
-        pass(gap);
-    }
-
-    @Override
-    public void onUnreadable(ClientException error) {
-        pass(new Unreadable(error.unreadable().orElseThrow(), String.valueOf(error.getMessage())));
-    }
-
-    @Override
-    public void onError(ClientException error) {
-        app.onError(error);
-        pass(error);
-    }
-
-    private void pass(Object news) {
-        arrived.add(news);
-        if (!isDrainDue.get() && isDrainDue.compareAndSet(false, true)) {
-            thread.execute(this::drain);
-        }
-    }
-
-    private void drain() {
-        isDrainDue.set(false);
-        for (Object news; (news = arrived.poll()) != null; setFlow()) {
+    private void drain(Feed feed) {
+        for (Object news; (news = feed.poll()) != null; setFlow()) {
             switch (news) {
-                case Message message -> take(message);
+                case Message message -> take(feed, message);
                 case Gap gap -> {
-                    PartitionBuffer buffer = buffers.get(gap.topicPartition());
+                    PartitionBuffer buffer = bufferOf(feed, gap.topicPartition());
                     if (buffer != null && buffer.nextOffset() < gap.toOffset()) {
                         buffer.error = new ClientException(gap);
                     }
                 }
-                case Unreadable unreadable -> stopAt(unreadable);
+                case Feed.Unreadable unreadable -> stopAt(feed, unreadable);
                 case ClientException error
                 when error.position().isPresent() -> {
                     LOG.error(
@@ -343,7 +335,6 @@ final class FetchBuffers implements MessageHandler {
                             error.getMessage());
                     PartitionBuffer buffer = buffers.get(error.position().get().topicPartition());
                     if (buffer != null) {
-                        bytes -= buffer.bytes();
                         buffer.onDiverged();
                     }
                 }
@@ -357,27 +348,25 @@ final class FetchBuffers implements MessageHandler {
         onNews.run();
     }
 
-    private void stopAt(Unreadable one) {
-        PartitionBuffer buffer = buffers.get(one.message.topicPartition());
-        if (buffer != null && buffer.nextOffset() == one.message.offset()) {
-            LOG.warn("A consumer of {} gets an error until it seeks past one message. {}", app.name(), one.why);
-            buffer.error = new CorruptRecordException(one.why);
+    private void stopAt(Feed feed, Feed.Unreadable one) {
+        PartitionBuffer buffer = bufferOf(feed, one.message().topicPartition());
+        if (buffer != null && buffer.nextOffset() == one.message().offset()) {
+            LOG.warn("A consumer of {} gets an error until it seeks past one message. {}", app.name(), one.why());
+            buffer.error = new CorruptRecordException(one.why());
         }
     }
 
-    private void take(Message message) {
-        PartitionBuffer buffer = buffers.get(message.topicPartition());
-        if (buffer != null && subscriber != null) {
-            bytes -= buffer.bytes();
+    private void take(Feed feed, Message message) {
+        PartitionBuffer buffer = bufferOf(feed, message.topicPartition());
+        if (buffer != null && feed.isOpen()) {
             buffer.offer(message);
-            bytes += buffer.bytes();
         }
     }
 
     void close() {
+        buffers.values().forEach(PartitionBuffer::release);
         buffers.clear();
-        closeSubscriber();
-        bytes = 0;
+        closeFeeds();
         charge(0);
     }
 }

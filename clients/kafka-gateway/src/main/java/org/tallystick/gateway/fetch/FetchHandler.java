@@ -11,7 +11,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.ledger.log.Limits;
 
@@ -35,7 +35,10 @@ public final class FetchHandler {
     private static final int MAX_ANSWER_BYTES = 16 * Limits.MIB;
     private static final int MAX_PARTITIONS = 16_384;
 
-    /** How long a partition may take to start before the others are served without it. */
+    /** For all of a connection's look-ups together, beyond the first receipt of each. */
+    private static final int MAX_RECEIPT_BYTES = 4 * Limits.MIB;
+
+    /** How long a fetch waits if none of its partitions has started. */
     private static final long START_MILLIS = 5000;
 
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -64,10 +67,10 @@ public final class FetchHandler {
         }
     }
 
-    private record Lookup(long offset, CompletableFuture<PartitionData> receipt, long askedAtNanos) {}
+    private record Lookup(long offset, int maxBytes, CompletableFuture<PartitionData> receipt, long askedAtNanos) {}
 
     interface ReceiptSource {
-        CompletableFuture<PartitionData> fetch(TopicPartition twin, long offset);
+        CompletableFuture<PartitionData> fetch(TopicPartition twin, long offset, int maxBytes);
     }
 
     private final ReceiptSource receipts;
@@ -99,14 +102,24 @@ public final class FetchHandler {
         }
     }
 
-    public FetchHandler(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread) {
-        this(app, memory, thread, (twin, offset) -> ReceiptTopics.fetch(app, twin, offset));
+    public FetchHandler(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, GroupWaits waits) {
+        this(
+                app,
+                memory,
+                thread,
+                waits,
+                (twin, offset, maxBytes) -> ReceiptTopics.fetch(app, twin, offset, maxBytes, thread));
     }
 
-    FetchHandler(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, ReceiptSource receipts) {
+    FetchHandler(
+            GatewayApp app,
+            MemoryShare memory,
+            ScheduledExecutorService thread,
+            GroupWaits waits,
+            ReceiptSource receipts) {
         this.receipts = receipts;
         this.thread = thread;
-        this.fetchBuffers = new FetchBuffers(app, memory, thread, this::look);
+        this.fetchBuffers = new FetchBuffers(app, memory, thread, waits, this::look);
     }
 
     public CompletableFuture<FetchResponseData> answer(FetchRequest request) {
@@ -116,6 +129,7 @@ public final class FetchHandler {
         }
         var next = new Waiting(request.data());
         lookups.values().removeIf(lookup -> next.sinceNanos - lookup.askedAtNanos > FORGET_NANOS);
+        int receiptBytes = roomForEachLookupOf(request.data());
         var seen = new HashSet<TopicPartition>();
         for (FetchTopic topic : request.data().topics()) {
             for (FetchPartition asked : topic.partitions()) {
@@ -123,7 +137,7 @@ public final class FetchHandler {
                 if (!seen.add(partition) || seen.size() > MAX_PARTITIONS) {
                     throw new InvalidRequestException("a fetch names a partition twice, or too many");
                 }
-                next.wanted.add(want(partition, asked));
+                next.wanted.add(want(partition, asked, receiptBytes));
             }
         }
         if (lookups.size() > MAX_PARTITIONS) {
@@ -139,19 +153,32 @@ public final class FetchHandler {
         return next.answer;
     }
 
-    private Wanted want(TopicPartition partition, FetchPartition asked) {
+    private int roomForEachLookupOf(FetchRequestData request) {
+        int count = request.topics().stream()
+                .filter(topic -> ReceiptTopics.isReceiptsTopic(topic.topic()))
+                .mapToInt(topic -> topic.partitions().size())
+                .sum();
+        int free = MAX_RECEIPT_BYTES
+                - lookups.values().stream().mapToInt(Lookup::maxBytes).sum();
+        return Math.max(0, Math.min(free, request.maxBytes())) / Math.max(1, count);
+    }
+
+    private Wanted want(TopicPartition partition, FetchPartition asked, int receiptBytes) {
         if (!ReceiptTopics.isReceiptsTopic(partition.topic())) {
             return new Wanted(partition.topic(), asked, fetchBuffers.at(partition, asked.fetchOffset()), null);
         }
         Lookup earlier = lookups.get(partition);
         CompletableFuture<PartitionData> receipt;
+        int maxBytes;
         if (earlier != null && earlier.offset == asked.fetchOffset()) {
+            maxBytes = earlier.maxBytes;
             receipt = earlier.receipt;
         } else {
-            receipt = receipts.fetch(partition, asked.fetchOffset());
+            maxBytes = Math.clamp(asked.partitionMaxBytes(), 0, receiptBytes);
+            receipt = receipts.fetch(partition, asked.fetchOffset(), maxBytes);
             receipt.thenRunAsync(this::look, thread);
         }
-        lookups.put(partition, new Lookup(asked.fetchOffset(), receipt, System.nanoTime()));
+        lookups.put(partition, new Lookup(asked.fetchOffset(), maxBytes, receipt, System.nanoTime()));
         return new Wanted(partition.topic(), asked, null, receipt);
     }
 
@@ -161,14 +188,18 @@ public final class FetchHandler {
             return;
         }
         long bytes = 0;
+        int ready = 0;
         for (Wanted wanted : fetch.wanted) {
-            if (!wanted.isReady() && !fetch.hasWaited(START_MILLIS)) {
-                return;
+            if (wanted.isReady()) {
+                bytes += wanted.bytes();
+                ready++;
             }
-            bytes += wanted.isReady() ? wanted.bytes() : 0;
         }
-        if (bytes >= Math.min(fetch.request.minBytes(), MAX_ANSWER_BYTES / 2)
-                || fetch.hasWaited(fetch.request.maxWaitMs())) {
+        // A partition that has yet to start, as when its group of nodes is down, holds up no other's records.
+        int enoughBytes =
+                Math.clamp(fetch.request.minBytes(), ready < fetch.wanted.size() ? 1 : 0, MAX_ANSWER_BYTES / 2);
+        if (bytes >= enoughBytes
+                || fetch.hasWaited(ready == 0 && !fetch.wanted.isEmpty() ? START_MILLIS : fetch.request.maxWaitMs())) {
             waiting = null;
             fetch.timers.forEach(timer -> timer.cancel(false));
             fetch.answer.completeAsync(() -> build(fetch), Runnable::run);
@@ -194,7 +225,7 @@ public final class FetchHandler {
     private PartitionData partOf(Wanted wanted, int maxBytes, boolean isFirst) {
         int index = wanted.asked.partition();
         if (!wanted.isReady()) {
-            return failed(index, new ReplicaNotAvailableException("No member has answered yet."));
+            return withoutAnEnd(index);
         }
         if (wanted.buffer == null) {
             PartitionData found = Objects.requireNonNull(wanted.receipt).join();
@@ -235,9 +266,12 @@ public final class FetchHandler {
     }
 
     static PartitionData failed(int partition, Throwable error) {
+        return withoutAnEnd(partition).setErrorCode(ListOffsetsHandler.codeForReaders(error));
+    }
+
+    private static PartitionData withoutAnEnd(int partition) {
         return new PartitionData()
                 .setPartitionIndex(partition)
-                .setErrorCode(ListOffsetsHandler.codeForReaders(error))
                 .setHighWatermark(FetchResponse.INVALID_HIGH_WATERMARK)
                 .setRecords(MemoryRecords.EMPTY);
     }

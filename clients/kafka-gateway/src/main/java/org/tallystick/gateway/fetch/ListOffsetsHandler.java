@@ -1,7 +1,11 @@
 package org.tallystick.gateway.fetch;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -17,32 +21,99 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
 
-/** Answers ListOffsets. Times are the certified ones, which no publisher can set. */
+/**
+ * Answers one connection's ListOffsets. Times are the timestamps that a fetch shows: the records' own, and in a topic of receipts the
+ * certified ones.
+ */
 public final class ListOffsetsHandler {
-    private ListOffsetsHandler() {}
+    private static final long UNCLAIMED_START_SECONDS = 5;
 
-    public static CompletableFuture<ListOffsetsResponseData> answer(GatewayApp app, ListOffsetsRequest request) {
+    private final GatewayApp app;
+    private final ScheduledExecutorService thread;
+    private final GroupWaits waits;
+    private final TimestampSearches searches;
+
+    /** Or two requests for different times in one partition would keep ending each other's searches. */
+    private final StepQueue order;
+
+    /** P5: without a quorum it can take longer to find a start than {@link GroupWaits} allows, so the client's retry finds it here. */
+    private final Map<TopicPartition, CompletableFuture<ListOffsetsPartitionResponse>> slowStarts = new HashMap<>();
+
+    public ListOffsetsHandler(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, GroupWaits waits) {
+        this.app = app;
+        this.thread = thread;
+        this.waits = waits;
+        this.searches = new TimestampSearches(app, memory, thread);
+        this.order = new StepQueue(thread);
+    }
+
+    public CompletableFuture<ListOffsetsResponseData> answer(ListOffsetsRequest request) {
+        boolean hasTimes = request.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(asked -> asked.timestamp() >= 0);
+        return hasTimes ? order.then(() -> answerAll(request)) : answerAll(request);
+    }
+
+    private CompletableFuture<ListOffsetsResponseData> answerAll(ListOffsetsRequest request) {
         return Futures.forEach(
                         request.topics(),
-                        topic -> Futures.forEach(topic.partitions(), asked -> answer(app, topic.name(), asked))
+                        topic -> Futures.forEach(topic.partitions(), asked -> answer(topic.name(), asked))
                                 .thenApply(parts -> new ListOffsetsTopicResponse()
                                         .setName(topic.name())
                                         .setPartitions(parts)))
                 .thenApply(topics -> new ListOffsetsResponseData().setTopics(topics));
     }
 
-    private static CompletableFuture<ListOffsetsPartitionResponse> answer(
-            GatewayApp app, String topic, ListOffsetsPartition asked) {
+    private CompletableFuture<ListOffsetsPartitionResponse> answer(String topic, ListOffsetsPartition asked) {
         return app.partition(ReceiptTopics.topicBehind(topic), asked.partitionIndex(), Right.READ)
-                .thenCompose(partition -> find(app.client(), partition, asked.timestamp()))
+                .thenComposeAsync(
+                        partition -> answer(partition, asked.timestamp(), ReceiptTopics.isReceiptsTopic(topic)), thread)
                 .exceptionally(error -> {
                     app.onError(error);
                     return new ListOffsetsPartitionResponse().setErrorCode(codeForReaders(error));
                 })
                 .thenApply(found -> found.setPartitionIndex(asked.partitionIndex()));
+    }
+
+    private CompletableFuture<ListOffsetsPartitionResponse> answer(
+            TopicPartition partition, long time, boolean isOfReceipts) {
+        if (time != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+            return unlessSilent(
+                    partition,
+                    time >= 0 && !isOfReceipts ? searches.find(partition, time) : find(app.client(), partition, time));
+        }
+        var start = slowStarts.containsKey(partition) ? slowStarts.get(partition) : find(app.client(), partition, time);
+        return unlessSilent(partition, start)
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            if (start.isDone()) {
+                                slowStarts.remove(partition, start);
+                            } else if (slowStarts.putIfAbsent(partition, start) == null) {
+                                var _ = start.whenCompleteAsync(
+                                        (_, _) -> slowStarts.remove(partition, start),
+                                        CompletableFuture.delayedExecutor(
+                                                UNCLAIMED_START_SECONDS, TimeUnit.SECONDS, thread));
+                            }
+                        },
+                        thread);
+    }
+
+    private <T> CompletableFuture<T> unlessSilent(TopicPartition partition, CompletableFuture<T> work) {
+        return waits.unlessSilent(
+                partition.topic(),
+                partition.partition(),
+                work,
+                () -> new ReplicaNotAvailableException("Too few members answer."));
+    }
+
+    public void close() {
+        searches.close();
     }
 
     private static CompletableFuture<ListOffsetsPartitionResponse> find(

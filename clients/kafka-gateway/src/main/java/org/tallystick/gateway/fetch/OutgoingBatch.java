@@ -102,9 +102,13 @@ final class OutgoingBatch {
                     TimestampType.CREATE_TIME,
                     firstOffset);
         }
-        Long own = content.timestampMillis();
-        builder.append(own == null || own < 0 ? certifiedMillis : own, content.key(), content.value(), headers);
+        builder.append(timestampOf(content, certifiedMillis), content.key(), content.value(), headers);
         return true;
+    }
+
+    static long timestampOf(Content content, long certifiedMillis) {
+        Long own = content.timestampMillis();
+        return own == null || own < 0 ? certifiedMillis : own;
     }
 
     private static int lengthOf(byte @Nullable [] bytes) {

@@ -4,17 +4,18 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
 import org.tallystick.gateway.wire.QuorumContact;
 
 /** The verified messages of one partition that lie ahead of a Kafka consumer. Its connection's thread owns it. */
 final class PartitionBuffer {
     private static final int BYTES_AROUND_A_MESSAGE = 256;
+    private static final int FEW_MESSAGES = 256;
 
     /** Or a connection that is always behind in another partition would never be told this one's end. */
     private static final long SPAN_LASTS_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -22,7 +23,14 @@ final class PartitionBuffer {
     /** Kept until a later offset is asked for, so that a fetch can be repeated. */
     private final Deque<Message> messages = new ArrayDeque<>();
 
-    private final LongSupplier lastPausedAtNanos;
+    private Feed feed;
+
+    /** The last moment at which an earlier feed was paused. */
+    private long pausedBeforeAtNanos;
+
+    /** After the last message taken. Null if there is none, or no quorum has confirmed it. */
+    private @Nullable Position reached;
+
     private long firstOffset;
     private long bytes;
 
@@ -51,10 +59,51 @@ final class PartitionBuffer {
 
     boolean isAskingForSpan;
 
-    /** @param lastPausedAtNanos the last moment at which the subscriber was not reading */
-    PartitionBuffer(long offset, LongSupplier lastPausedAtNanos) {
+    PartitionBuffer(long offset, Feed feed) {
         this.firstOffset = offset;
-        this.lastPausedAtNanos = lastPausedAtNanos;
+        this.feed = feed;
+        this.pausedBeforeAtNanos = spanAtNanos;
+    }
+
+    Feed feed() {
+        return feed;
+    }
+
+    /** P2: the other feed goes on from the last message's chain hash, so it cannot continue a branch that is lost with another. Without that hash it stays. */
+    void moveTo(Feed other) {
+        if (reached != null && error == null) {
+            feed.unsubscribe(reached.topicPartition());
+            feed.bytes -= bytes;
+            pausedBeforeAtNanos = lastPausedAtNanos();
+            feed = other;
+            feed.bytes += bytes;
+            feed.seek(reached.topicPartition(), reached);
+        }
+    }
+
+    private long lastPausedAtNanos() {
+        long nanos = feed.lastPausedAtNanos();
+        return nanos - pausedBeforeAtNanos > 0 ? nanos : pausedBeforeAtNanos;
+    }
+
+    /** Whether its consumer has taken all that the log is known to hold. */
+    boolean hasCaughtUp() {
+        return messages.isEmpty() && span != null && nextOffset() >= span.end().nextOffset();
+    }
+
+    /** True too while that is not known. */
+    boolean isFarBehind() {
+        return span == null || span.end().nextOffset() - nextOffset() > FEW_MESSAGES;
+    }
+
+    private void grow(long moreBytes) {
+        bytes += moreBytes;
+        feed.bytes += moreBytes;
+    }
+
+    /** Call it when the buffer is given up. */
+    void release() {
+        grow(-bytes);
     }
 
     static LogSpan unconfirmed(LogSpan span) {
@@ -63,7 +112,7 @@ final class PartitionBuffer {
 
     /** What has been read shows how the log has grown since the span, but not while the subscriber is paused or may be cut off. */
     boolean isSpanOutdated() {
-        return lastPausedAtNanos.getAsLong() - spanAtNanos > SPAN_LASTS_NANOS
+        return lastPausedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS
                 || (contact != null && contact.lastLapsedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS);
     }
 
@@ -88,7 +137,7 @@ final class PartitionBuffer {
         hasDiverged = true;
         dropped += messages.size();
         messages.clear();
-        bytes = 0;
+        release();
         error = new CorruptRecordException();
     }
 
@@ -96,7 +145,8 @@ final class PartitionBuffer {
     void offer(Message message) {
         if (!hasDiverged && message.offset() == nextOffset()) {
             messages.add(message);
-            bytes += costOf(message);
+            grow(costOf(message));
+            reached = message.possiblyStale() ? null : message.positionAfter();
         }
     }
 
@@ -106,7 +156,7 @@ final class PartitionBuffer {
             return false;
         }
         for (; !hasDiverged && firstOffset < offset; firstOffset++) {
-            bytes -= costOf(messages.remove());
+            grow(-costOf(messages.remove()));
         }
         return true;
     }

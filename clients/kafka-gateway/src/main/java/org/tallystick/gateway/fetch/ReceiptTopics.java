@@ -2,6 +2,7 @@ package org.tallystick.gateway.fetch;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -28,6 +29,22 @@ public final class ReceiptTopics {
         return topic != null && isReceiptsTopic(topic) ? topic.substring(PREFIX.length()) : topic;
     }
 
+    private static MemoryRecords batchOf(
+            List<Receipt> receipts, int maxBytes, GatewayApp app, boolean isPossiblyStale) {
+        int expectedBytes = (int)
+                Math.min(maxBytes, (long) receipts.size() * receipts.getFirst().encode().length);
+        var batch = new OutgoingBatch(receipts.getFirst().offset(), expectedBytes, maxBytes, true);
+        for (Receipt receipt : receipts) {
+            if (!batch.add(
+                    new Content(null, receipt.encode(), List.of(), null),
+                    headersOf(receipt, app, isPossiblyStale),
+                    receipt.timeMillis())) {
+                break;
+            }
+        }
+        return batch.build();
+    }
+
     /** Those of the message that it proves. */
     private static List<RecordHeader> headersOf(Receipt receipt, GatewayApp app, boolean isPossiblyStale) {
         return OutgoingBatch.verifiedHeaders(
@@ -38,24 +55,31 @@ public final class ReceiptTopics {
                 isPossiblyStale);
     }
 
-    /** One receipt for each fetch. It never fails. */
-    static CompletableFuture<PartitionData> fetch(GatewayApp app, TopicPartition twin, long offset) {
+    /** It gives the first receipt whatever its size, and never fails. */
+    static CompletableFuture<PartitionData> fetch(
+            GatewayApp app, TopicPartition twin, long offset, int maxBytes, Executor thread) {
         return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
                 .thenCompose(partition -> app.client().spanOfOffsets(partition).thenCompose(span -> {
                     if (offset == span.end().nextOffset()) {
                         return CompletableFuture.completedFuture(
                                 FetchHandler.served(twin.partition(), span, 0, MemoryRecords.EMPTY));
                     }
-                    return app.client().receiptAt(partition, offset).thenApply(found -> {
-                        Receipt receipt = found.orElseThrow(() ->
-                                new OffsetOutOfRangeException(partition + " does not hold offset " + offset + "."));
-                        var batch = new OutgoingBatch(offset, 0, 0, true);
-                        batch.add(
-                                new Content(null, receipt.encode(), List.of(), null),
-                                headersOf(receipt, app, span.possiblyStale()),
-                                receipt.timeMillis());
-                        return FetchHandler.served(twin.partition(), span, offset + 1, batch.build());
-                    });
+                    // They are encoded away from the client's thread, which all of the app's connections share.
+                    return app.client()
+                            .receiptsFrom(partition, offset, maxBytes)
+                            .thenApplyAsync(
+                                    receipts -> {
+                                        if (receipts.isEmpty()) {
+                                            throw new OffsetOutOfRangeException(
+                                                    partition + " does not hold offset " + offset + ".");
+                                        }
+                                        return FetchHandler.served(
+                                                twin.partition(),
+                                                span,
+                                                offset + receipts.size(),
+                                                batchOf(receipts, maxBytes, app, span.possiblyStale()));
+                                    },
+                                    thread);
                 }))
                 .exceptionally(error -> {
                     app.onError(error);

@@ -2,10 +2,8 @@ package org.tallystick.gateway.produce;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
@@ -39,9 +37,11 @@ import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.QuorumCheck;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
@@ -66,7 +66,7 @@ public final class ProduceHandler {
     private final IdempotentProducers idempotent;
     private final ServingClaim claim;
     private final PlainProducers plain;
-    private final Map<Integer, QuorumCheck> quorumsByGroup = new ConcurrentHashMap<>();
+
     private final ScheduledExecutorService thread;
     private final Duration producerIdle;
     private final LateRequests lateRequests = new LateRequests();
@@ -85,8 +85,8 @@ public final class ProduceHandler {
     }
 
     /** @param itsThread the connection's */
-    public Connection connect(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow) {
-        return new Connection(memory, itsThread, inflow);
+    public Connection connect(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow, GroupWaits waits) {
+        return new Connection(memory, itsThread, inflow, waits);
     }
 
     public static ApiException noTransactions() {
@@ -125,6 +125,7 @@ public final class ProduceHandler {
     public final class Connection {
         private final BatchIntake intake;
         private final Inflow inflow;
+        private final GroupWaits waits;
         private final PlainProducers.Connection plainOrder;
         private final MovedRetries movedRetries =
                 new MovedRetries(idempotent, lateRequests, movedKeys, thread, producerIdle, System::currentTimeMillis);
@@ -132,7 +133,8 @@ public final class ProduceHandler {
         /** Its batches must reach the publishers as they came. */
         private final StepQueue order;
 
-        private Connection(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow) {
+        private Connection(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow, GroupWaits waits) {
+            this.waits = waits;
             this.intake = new BatchIntake(memory, itsThread);
             this.inflow = inflow;
             this.plainOrder = plain.connect(inflow::hangUp);
@@ -199,14 +201,22 @@ public final class ProduceHandler {
                 String topic, int index, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
             int bytes = batch.bytes();
             int count = batch.contents().size();
-            return Futures.attempt(() -> publish(topic, index, batch, call, answered))
+            CompletableFuture<OptionalLong> base = Futures.attempt(() -> publish(topic, index, batch, call, answered))
                     .whenComplete((_, _) -> intake.release(bytes))
                     .thenApply(logged -> baseOffsetOf(logged, count));
+            // P4: any other producer's retry could be logged as well, so it is given all of its time.
+            return batch.isIdempotent() && batch.sender() != ClientSoftware.UNNAMED
+                    ? waits.unlessSilent(
+                            topic,
+                            index,
+                            base,
+                            () -> new TimeoutException("Too few members answer. `tally status` shows which."))
+                    : base;
         }
 
         private CompletableFuture<List<Receipt>> publish(
                 String topic, int index, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
-            CompletableFuture<Topic> allowed = allow(topic, index, batch, call.deadline);
+            CompletableFuture<Topic> allowed = allow(topic, index, batch, call.deadline, waits);
             if (!Names.isValid(topic) || index < 0) {
                 // No such partition is ever allowed.
                 return allowed.thenApply(_ -> List.of());
@@ -263,7 +273,8 @@ public final class ProduceHandler {
     }
 
     /** Fails if the batch must not be sent. One that wants no answer is kept through an outage, as nobody would send it again. */
-    private CompletableFuture<Topic> allow(String topic, int index, IncomingBatch batch, Deadline deadline) {
+    private CompletableFuture<Topic> allow(
+            String topic, int index, IncomingBatch batch, Deadline deadline, GroupWaits waits) {
         ApiException refusal = ReceiptTopics.isReceiptsTopic(topic)
                 ? new InvalidTopicException(
                         "The gateway keeps names that begin so for receipts, which can only be read.")
@@ -275,14 +286,13 @@ public final class ProduceHandler {
                 app.partition(topic, index, Right.PUBLISH).thenCompose(_ -> app.topic(topic));
         return deadline.isNever()
                 ? found
-                : found.thenCompose(its -> quorumOf(its, index).confirm().thenApply(_ -> its));
+                : found.thenCompose(its -> waits.unlessSilent(
+                                its.groupOf(index), quorumOf(its, index).confirm(), QuorumCheck::notSent)
+                        .thenApply(_ -> its));
     }
 
     private QuorumCheck quorumOf(Topic topic, int index) {
-        return quorumsByGroup.computeIfAbsent(
-                topic.groupOf(index),
-                group -> new QuorumCheck(
-                        () -> Futures.attempt(() -> app.client().hasQuorum(group)), thread, System::nanoTime));
+        return app.quorumOf(topic.groupOf(index), thread);
     }
 
     /** Of the clients that are tested, only kafkajs deals a retry's records anew and lends out its numbers, and it gives no name. */

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.InvalidTopicException;
@@ -39,6 +40,8 @@ public final class GatewayApp {
 
     private final Map<Integer, QuorumContact> contactsByGroup = new ConcurrentHashMap<>();
 
+    private final Map<Integer, QuorumCheck> quorumsByGroup = new ConcurrentHashMap<>();
+
     private volatile long refreshedAtNanos = System.nanoTime();
     private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
 
@@ -70,6 +73,13 @@ public final class GatewayApp {
 
     public AppId id() {
         return id;
+    }
+
+    /** @param timers any of the gateway's threads */
+    public QuorumCheck quorumOf(int group, ScheduledExecutorService timers) {
+        return quorumsByGroup.computeIfAbsent(
+                group,
+                _ -> new QuorumCheck(() -> Futures.attempt(() -> client.hasQuorum(group)), timers, System::nanoTime));
     }
 
     public QuorumContact contactWith(int group) {
@@ -125,6 +135,11 @@ public final class GatewayApp {
                     }
                     return found;
                 });
+    }
+
+    @Nullable
+    Topic knownTopic(String topic) {
+        return latest.get(topic);
     }
 
     public static InvalidTopicException invalidName() {

@@ -23,7 +23,7 @@ class FetchBuffersTest {
 
     @SuppressWarnings("NullAway")
     private final FetchBuffers buffers = new FetchBuffers(
-            new GatewayApp(null, "customs", new AppId(0, "desk", null)), null, connection.eventLoop(), () -> {});
+            new GatewayApp(null, "customs", new AppId(0, "desk", null)), null, connection.eventLoop(), null, () -> {});
 
     private Errors fetch(long offset) {
         PartitionBuffer buffer = buffers.at(PARTITION, offset);
@@ -54,7 +54,7 @@ class FetchBuffersTest {
 
     private void divergeAtFive() {
         buffers.at(PARTITION, 5);
-        buffers.onError(new ClientException(
+        buffers.live.onError(new ClientException(
                 Failure.DIVERGED,
                 "lost",
                 Position.after(PARTITION, new ChainHead(1, 1, 5, 0, 0, Records.hashOf(new byte[0])))));

@@ -29,7 +29,11 @@ class SlowReceiptTest {
 
     @SuppressWarnings("NullAway")
     private final FetchHandler handler = new FetchHandler(
-            new GatewayApp(null, "customs", new AppId(0, "desk", null)), null, connection.eventLoop(), (_, _) -> {
+            new GatewayApp(null, "customs", new AppId(0, "desk", null)),
+            null,
+            connection.eventLoop(),
+            null,
+            (_, _, _) -> {
                 lookUps.add(new CompletableFuture<>());
                 return lookUps.getLast();
             });

@@ -38,6 +38,11 @@ class UserSharesTest implements RequestHandler.Source {
     }
 
     @Override
+    public GatewayStanding standing() {
+        return GatewayStanding.IDLE;
+    }
+
+    @Override
     public CompletableFuture<Void> admit(ClientProfile profile) {
         throw new UnsupportedOperationException();
     }

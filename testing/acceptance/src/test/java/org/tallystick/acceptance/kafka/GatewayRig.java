@@ -27,6 +27,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.tallystick.acceptance.cli.TallyProcess;
@@ -222,6 +223,10 @@ final class GatewayRig implements AutoCloseable {
         return new KafkaConsumer<>(settings(pairs), new StringDeserializer(), new StringDeserializer());
     }
 
+    KafkaConsumer<String, byte[]> consumerOfBytes(String... pairs) {
+        return new KafkaConsumer<>(settings(pairs), new StringDeserializer(), new ByteArrayDeserializer());
+    }
+
     void produce(String topic, int from, int to) {
         try (var producer = producer()) {
             IntStream.range(from, to)
@@ -229,8 +234,8 @@ final class GatewayRig implements AutoCloseable {
         }
     }
 
-    static List<ConsumerRecord<String, String>> poll(KafkaConsumer<String, String> consumer, int count) {
-        var records = new ArrayList<ConsumerRecord<String, String>>();
+    static <V> List<ConsumerRecord<String, V>> poll(KafkaConsumer<String, V> consumer, int count) {
+        var records = new ArrayList<ConsumerRecord<String, V>>();
         until("the consumer had " + count + " records", () -> {
             consumer.poll(Duration.ofMillis(50)).forEach(records::add);
             return records.size() >= count;

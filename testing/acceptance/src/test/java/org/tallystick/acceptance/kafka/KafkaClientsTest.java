@@ -212,7 +212,7 @@ class KafkaClientsTest {
             assertThat(records.getLast().timestamp()).isEqualTo(log.getLast().timeMillis());
 
             long time = log.get(6).timeMillis();
-            assertThat(consumer.offsetsForTimes(Map.of(first(topic), time))
+            assertThat(consumer.offsetsForTimes(Map.of(first("__receipts." + topic), time))
                             .values()
                             .iterator()
                             .next()

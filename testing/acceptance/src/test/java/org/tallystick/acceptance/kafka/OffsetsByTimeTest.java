@@ -7,11 +7,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,6 +64,39 @@ class OffsetsByTimeTest {
                 isOver.set(true);
                 busy.join();
             }
+        }
+    }
+
+    /** Such are the records that MirrorMaker copies from another cluster. */
+    @Test
+    void recordsAreFoundByTheirOwnTimestampsAndReceiptsByTheCertifiedTime() {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        var random = new Random(3);
+        List<Long> stamps = IntStream.range(0, 20_000)
+                .mapToObj(n -> 1_000_000L + 10 * n + random.nextInt(5_000))
+                .toList();
+        try (var producer = gatewayRig.producer()) {
+            stamps.forEach(stamp -> producer.send(new ProducerRecord<>(partition.topic(), 0, stamp, null, "old")));
+        }
+
+        try (var consumer = gatewayRig.consumer()) {
+            for (long time : List.of(0L, 1_100_000L, 1_003_000L, 1_003_000L, Collections.max(stamps))) {
+                int first = IntStream.range(0, stamps.size())
+                        .filter(n -> stamps.get(n) >= time)
+                        .findFirst()
+                        .orElseThrow();
+                assertThat(consumer.offsetsForTimes(Map.of(partition, time)))
+                        .containsEntry(partition, new OffsetAndTimestamp(first, stamps.get(first)));
+            }
+            long afterAll = Collections.max(stamps) + 1;
+            var twin = new TopicPartition("__receipts." + partition.topic(), 0);
+            assertThat(consumer.offsetsForTimes(Map.of(partition, afterAll, twin, afterAll)))
+                    .containsEntry(partition, null)
+                    .containsEntry(
+                            twin,
+                            new OffsetAndTimestamp(
+                                    0,
+                                    gatewayRig.log(partition.topic()).getFirst().timeMillis()));
         }
     }
 

@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -195,7 +196,7 @@ final class RawKafkaClient implements AutoCloseable {
     }
 
     /** Of one partition, which is fetched from offset 0. Another one is fetched along with it, but only its first record. */
-    long fetchHighWatermark(String topic, int partition, int other) throws IOException {
+    FetchResponseData.PartitionData fetch(String topic, int partition, int other) throws IOException {
         var request = new FetchRequestData()
                 .setMaxWaitMs(100)
                 .setTopics(List.of(new FetchTopic()
@@ -206,7 +207,11 @@ final class RawKafkaClient implements AutoCloseable {
         send(encode(request, FETCH_VERSION));
         var answer = (FetchResponse)
                 AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.FETCH, FETCH_VERSION, "", 1));
-        return answer.data().responses().getFirst().partitions().getFirst().highWatermark();
+        return answer.data().responses().getFirst().partitions().getFirst();
+    }
+
+    long fetchHighWatermark(String topic, int partition, int other) throws IOException {
+        return fetch(topic, partition, other).highWatermark();
     }
 
     /** The ID under which the gateway lists itself. */

@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.verify;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -51,5 +52,28 @@ public final class VerifiedRange {
                 records.toList().get(index),
                 new MerkleTree(records.hashes()).path(index),
                 SliceProof.of(range, 0, slice));
+    }
+
+    /** Hands over the records from this offset on, until {@code wantsMore} returns false for one. */
+    public void forRecordsFrom(long offset, Predicate<LoggedRecord> wantsMore) {
+        for (int batch = 0; batch < batches().size(); batch++) {
+            List<Slice> slices = batches().get(batch).slices();
+            long firstOffset = batches().get(batch).header().firstOffset();
+            for (int slice = 0; slice < slices.size(); slice++) {
+                int count = slices.get(slice).header().count();
+                if (offset < firstOffset + count) {
+                    Records records = slices.get(slice).records();
+                    List<byte[]> bytes = records.toList();
+                    var tree = new MerkleTree(records.hashes());
+                    SliceProof proof = SliceProof.of(range, batch, slice);
+                    for (int index = (int) Math.max(0, offset - firstOffset); index < count; index++) {
+                        if (!wantsMore.test(new LoggedRecord(bytes.get(index), tree.path(index), proof))) {
+                            return;
+                        }
+                    }
+                }
+                firstOffset += count;
+            }
+        }
     }
 }

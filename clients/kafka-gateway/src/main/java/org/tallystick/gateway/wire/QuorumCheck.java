@@ -1,4 +1,4 @@
-package org.tallystick.gateway.produce;
+package org.tallystick.gateway.wire;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -11,7 +11,7 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
  * Keeps an app's batches from a group that has no quorum. What has been sent cannot be withdrawn, so it would be logged after the
  * outage, though its producer has long since sent it again or given it up. Thread-safe.
  */
-final class QuorumCheck {
+public final class QuorumCheck {
     /** For this long after an acknowledgement or an answer, batches are sent without a question. */
     private static final long TRUSTED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -20,6 +20,9 @@ final class QuorumCheck {
 
     /** For this long after the last batch the questions go on. Clients pause less between their tries. */
     private static final long INTEREST_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A suspected group that answers no question for this long is silent. */
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long QUESTION_GAP_MILLIS = 100;
 
@@ -31,6 +34,8 @@ final class QuorumCheck {
     private long trustedUntilNanos;
     private long wantedAtNanos;
     private boolean isAsking;
+    private boolean isSuspected;
+    private long suspectedAtNanos;
 
     /** @param question completes with whether a quorum has answered */
     QuorumCheck(
@@ -42,16 +47,13 @@ final class QuorumCheck {
     }
 
     /** Completes if a batch may be sent, and fails with the error for its producer if not. */
-    synchronized CompletableFuture<Void> confirm() {
+    public synchronized CompletableFuture<Void> confirm() {
         wantedAtNanos = clockNanos.getAsLong();
         if (!isTrusted() && verdict.isDone() && !(isAsking && verdict.isCompletedExceptionally())) {
             var awaited = new CompletableFuture<Void>();
             verdict = awaited;
             var _ = timers.schedule(
-                    () -> awaited.completeExceptionally(new NotEnoughReplicasException(
-                            "Too few members answer, so the batch was not sent. `tally status` shows which.")),
-                    PATIENCE_NANOS,
-                    TimeUnit.NANOSECONDS);
+                    () -> awaited.completeExceptionally(notSent()), PATIENCE_NANOS, TimeUnit.NANOSECONDS);
             if (!isAsking) {
                 askIfWanted();
             }
@@ -59,11 +61,33 @@ final class QuorumCheck {
         return verdict;
     }
 
+    public static NotEnoughReplicasException notSent() {
+        return new NotEnoughReplicasException(
+                "Too few members answer, so the batch was not sent. `tally status` shows which.");
+    }
+
+    /** Something has waited for this group for long. It is asked until a quorum answers. */
+    synchronized void suspect() {
+        wantedAtNanos = clockNanos.getAsLong();
+        if (!isSuspected || !isAsking) {
+            isSuspected = true;
+            suspectedAtNanos = wantedAtNanos;
+        }
+        if (!isAsking) {
+            askIfWanted();
+        }
+    }
+
+    synchronized boolean isSilent() {
+        return isSuspected && isAsking && clockNanos.getAsLong() - suspectedAtNanos >= SILENCE_NANOS;
+    }
+
     /** Call it too when a batch has been acknowledged. */
-    void onHeard() {
+    public void onHeard() {
         CompletableFuture<Void> awaited;
         synchronized (this) {
             trustedUntilNanos = clockNanos.getAsLong() + TRUSTED_NANOS;
+            isSuspected = false;
             awaited = verdict;
             verdict = CompletableFuture.completedFuture(null);
         }
@@ -75,7 +99,7 @@ final class QuorumCheck {
     }
 
     private synchronized void askIfWanted() {
-        isAsking = !isTrusted() && clockNanos.getAsLong() - wantedAtNanos < INTEREST_NANOS;
+        isAsking = (isSuspected || !isTrusted()) && clockNanos.getAsLong() - wantedAtNanos < INTEREST_NANOS;
         if (isAsking) {
             var _ = question.get().whenComplete((hasQuorum, error) -> {
                 if (error == null && hasQuorum) {

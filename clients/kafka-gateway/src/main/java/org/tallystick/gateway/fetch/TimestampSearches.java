@@ -1,0 +1,209 @@
+package org.tallystick.gateway.fetch;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.MemoryShare;
+
+/**
+ * Finds the first record whose own timestamp is not before a time. The log has no index of those, and a member's word would prove
+ * nothing, so it reads. A search outlasts its request, and the client's retry finds it further on. The connection's thread does all.
+ */
+final class TimestampSearches {
+    /** A record whose timestamp is further ahead of its certified time may be passed over. */
+    private static final long CLOCK_LEAD_MILLIS = 60_000;
+
+    /** After this long the client is told to ask again, so that its other requests have their turn. */
+    private static final long ANSWER_MILLIS = 5_000;
+
+    /** A search for which nobody has asked again within this time ends. */
+    private static final long ABANDONED_MILLIS = 2 * ANSWER_MILLIS;
+
+    private static final class Search {
+        final long timeMillis;
+        final CompletableFuture<ListOffsetsPartitionResponse> result = new CompletableFuture<>();
+
+        /** Null until reading begins. */
+        @Nullable
+        LogSpan span;
+
+        /** No record before this one is wanted. */
+        long nextOffset;
+
+        @Nullable
+        Future<?> expiry;
+
+        Search(long timeMillis, long nextOffset) {
+            this.timeMillis = timeMillis;
+            this.nextOffset = nextOffset;
+        }
+    }
+
+    private final GatewayApp app;
+    private final MemoryShare memory;
+    private final ScheduledExecutorService thread;
+    private final Feed feed;
+    private final Map<TopicPartition, Search> searches = new HashMap<>();
+    private boolean isClosed;
+
+    TimestampSearches(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread) {
+        this.app = app;
+        this.memory = memory;
+        this.thread = thread;
+        this.feed = new Feed(app, thread, _ -> drain());
+    }
+
+    CompletableFuture<ListOffsetsPartitionResponse> find(TopicPartition partition, long timeMillis) {
+        Search earlier = searches.get(partition);
+        Search search = earlier != null && earlier.timeMillis == timeMillis && !earlier.result.isDone()
+                ? earlier
+                // One that has ended is taken up where it stopped, because the log may have grown or been trimmed
+                // since.
+                : begin(
+                        partition,
+                        new Search(
+                                timeMillis,
+                                earlier != null && earlier.timeMillis == timeMillis ? earlier.nextOffset : 0));
+        if (search.expiry != null) {
+            search.expiry.cancel(false);
+        }
+        search.expiry = thread.schedule(() -> forget(partition, search), ABANDONED_MILLIS, TimeUnit.MILLISECONDS);
+        return search.result.copy().orTimeout(ANSWER_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private Search begin(TopicPartition partition, Search search) {
+        Search replaced = searches.put(partition, search);
+        if (replaced != null) {
+            Objects.requireNonNull(replaced.expiry).cancel(false);
+            fail(partition, replaced, new ReplicaNotAvailableException("Another search has taken its place."));
+        }
+        // In this order, the end covers all that was acknowledged before the request, and the start skips nothing below
+        // that end.
+        var _ = app.client()
+                .spanOfOffsets(partition)
+                .thenCompose(span -> app.client()
+                        .offsetAt(partition, Math.max(0, search.timeMillis - CLOCK_LEAD_MILLIS))
+                        .thenAcceptAsync(first -> read(partition, search, span, first), thread))
+                .exceptionally(error -> {
+                    search.result.completeExceptionally(error);
+                    return null;
+                });
+        return search;
+    }
+
+    private void read(TopicPartition partition, Search search, LogSpan span, long firstOffset) {
+        search.span = span;
+        advance(partition, search, firstOffset);
+        if (search.result.isDone()) {
+            return;
+        }
+        if (isClosed || (!feed.isOpen() && !memory.take(Feed.SUBSCRIBER_BYTES))) {
+            throw new ReplicaNotAvailableException(memory.describeLack());
+        }
+        feed.seek(partition, Start.offset(search.nextOffset));
+    }
+
+    private void advance(TopicPartition partition, Search search, long offset) {
+        LogSpan span = Objects.requireNonNull(search.span);
+        search.nextOffset = Math.max(search.nextOffset, offset);
+        if (search.nextOffset < span.end().nextOffset()) {
+            return;
+        }
+        if (span.possiblyStale()) {
+            fail(
+                    partition,
+                    search,
+                    new ReplicaNotAvailableException("Too few members answer to tell where the log ends."));
+        } else {
+            finish(partition, search, new ListOffsetsPartitionResponse());
+        }
+    }
+
+    private void drain() {
+        // Or records would pile up here whenever they come faster than they are unpacked.
+        feed.setPaused(true);
+        for (Object news; (news = feed.poll()) != null; ) {
+            switch (news) {
+                case Message message ->
+                    inspect(message, OutgoingBatch.timestampOf(message.content(), message.timeMillis()));
+                case Feed.Unreadable sealed ->
+                    inspect(sealed.message(), sealed.message().timeMillis());
+                case Gap gap ->
+                    readingIn(gap.topicPartition())
+                            .ifPresent(search -> advance(gap.topicPartition(), search, gap.toOffset()));
+                default ->
+                    searches.forEach((partition, search) ->
+                            fail(partition, search, new ReplicaNotAvailableException("Reading was interrupted.")));
+            }
+        }
+        feed.setPaused(false);
+    }
+
+    private Optional<Search> readingIn(TopicPartition partition) {
+        return Optional.ofNullable(searches.get(partition))
+                .filter(search -> search.span != null && !search.result.isDone());
+    }
+
+    /** A message at another offset than the next is left over from an earlier search. */
+    private void inspect(Message message, long timestamp) {
+        TopicPartition partition = message.topicPartition();
+        readingIn(partition)
+                .filter(search -> search.nextOffset == message.offset())
+                .ifPresent(search -> {
+                    if (timestamp >= search.timeMillis) {
+                        finish(
+                                partition,
+                                search,
+                                new ListOffsetsPartitionResponse()
+                                        .setOffset(message.offset())
+                                        .setTimestamp(timestamp));
+                    } else {
+                        advance(partition, search, message.offset() + 1);
+                    }
+                });
+    }
+
+    private void finish(TopicPartition partition, Search search, ListOffsetsPartitionResponse answer) {
+        if (search.result.complete(answer)) {
+            feed.unsubscribe(partition);
+        }
+    }
+
+    private void fail(TopicPartition partition, Search search, Throwable error) {
+        if (search.result.completeExceptionally(error)) {
+            feed.unsubscribe(partition);
+        }
+    }
+
+    private void forget(TopicPartition partition, Search search) {
+        fail(partition, search, new ReplicaNotAvailableException("The search was given up."));
+        searches.remove(partition, search);
+        if (searches.isEmpty()) {
+            closeFeed();
+        }
+    }
+
+    private void closeFeed() {
+        memory.give(feed.reserveBytes(false));
+        feed.close();
+    }
+
+    void close() {
+        isClosed = true;
+        closeFeed();
+    }
+}

@@ -1,0 +1,129 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.faults.NodeInThisJvm;
+import org.tallystick.gateway.Gateway;
+import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.local.LocalNode;
+
+/** A client's one connection carries the partitions of two groups of nodes, and one of those stops. The delays are printed. */
+@Tag("slow")
+@Timeout(200)
+class OneGroupDownTest {
+    private static final String TOPIC = "customs.moves";
+
+    /** Their requests would wait for longer than the test runs. */
+    private static final int PATIENCE_MILLIS = 600_000;
+
+    @Test
+    void theOtherGroupsPartitionIsServedAndAllIsLoggedOnceAfterwards(@TempDir Path path) throws Exception {
+        ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
+        try (var exchange = new LocalExchange(folder, NodeInThisJvm::new)) {
+            exchange.startAll();
+            IntStream.range(0, folder.nodeCount()).forEach(exchange::awaitCurrent);
+            ClientProfile app = folder.issue(0, "desk");
+            try (var client = TallyClient.connect(app, ClientOptions.DEFAULT);
+                    var gateway = new Gateway(GatewayOptions.onLoopback(0, app));
+                    var idempotent = producerAt(gateway, true);
+                    var plain = producerAt(gateway, false)) {
+                Topic topic = client.createTopic(new CreateTopic(TOPIC, 2, Retention.DEFAULT, false, 2, Access.OPEN))
+                        .join()
+                        .topic();
+                for (int index = 0; index < 2; index++) {
+                    idempotent
+                            .send(new ProducerRecord<>(TOPIC, index, null, "before"))
+                            .get();
+                }
+                int groupOfTheClaim = client.topic("customs.registers").join().groupOf(0);
+                int healthy = topic.groupOf(0) == groupOfTheClaim ? 0 : 1;
+                int down = 1 - healthy;
+                List<LocalNode> stopped = exchange.nodes().stream()
+                        .filter(node -> node.group() == topic.groupOf(down))
+                        .toList();
+                stopped.parallelStream().forEach(LocalNode::kill);
+
+                var sent = idempotent.send(new ProducerRecord<>(TOPIC, down, null, "sent"));
+                timed(
+                        "an idempotent producer",
+                        () -> idempotent
+                                .send(new ProducerRecord<>(TOPIC, healthy, null, "first"))
+                                .get());
+                // By now the gateway asks a group before it sends a batch there.
+                Thread.sleep(3_000);
+                var heldBack = plain.send(new ProducerRecord<>(TOPIC, down, null, "held back"));
+                timed(
+                        "another producer",
+                        () -> plain.send(new ProducerRecord<>(TOPIC, healthy, null, "second"))
+                                .get());
+                try (var consumer = new KafkaConsumer<>(
+                        settingsFor(gateway, "auto.offset.reset", "earliest"),
+                        new StringDeserializer(),
+                        new StringDeserializer())) {
+                    consumer.assign(List.of(new TopicPartition(TOPIC, 0), new TopicPartition(TOPIC, 1)));
+                    assertThat(timed("a consumer that starts", () -> GatewayRig.poll(consumer, 3)))
+                            .map(ConsumerRecord::value)
+                            .containsExactly("before", "first", "second");
+                    plain.send(new ProducerRecord<>(TOPIC, healthy, null, "third"));
+                    timed("its next record", () -> GatewayRig.poll(consumer, 1));
+                }
+                assertThat(List.of(sent, heldBack)).noneMatch(Future::isDone);
+
+                stopped.forEach(LocalNode::start);
+                sent.get();
+                heldBack.get();
+                assertThat(GatewayRig.log(client, TOPIC))
+                        .map(Message::text)
+                        .containsExactlyInAnyOrder("before", "before", "first", "second", "third", "sent", "held back");
+            }
+        }
+    }
+
+    private static <T> T timed(String who, Callable<T> step) throws Exception {
+        long startMillis = System.currentTimeMillis();
+        T result = step.call();
+        System.out.printf(
+                "In the healthy partition, %s waited for %d ms%n", who, System.currentTimeMillis() - startMillis);
+        return result;
+    }
+
+    private static KafkaProducer<String, String> producerAt(Gateway gateway, boolean isIdempotent) {
+        Map<String, Object> settings = settingsFor(gateway, "enable.idempotence", isIdempotent);
+        settings.put("delivery.timeout.ms", 2 * PATIENCE_MILLIS);
+        return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    }
+
+    private static Map<String, Object> settingsFor(Gateway gateway, String name, Object value) {
+        return new HashMap<>(
+                Map.of("bootstrap.servers", gateway.address(), "request.timeout.ms", PATIENCE_MILLIS, name, value));
+    }
+}
