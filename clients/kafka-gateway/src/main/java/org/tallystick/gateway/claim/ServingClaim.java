@@ -694,7 +694,7 @@ public final class ServingClaim {
     }
 
     private ServedElsewhereException replacedBy(ClaimHolder holder) {
-peers.distrustRefusals();
+        peers.distrustRefusals();
         return new ServedElsewhereException(
                 "The gateway at " + holder.socket() + " has taken over " + app.name()
                         + ", because this one did not answer in time. Nothing is lost."

@@ -75,14 +75,18 @@ class GatewayHandoverTest {
         try (var first = rig.startGateway(one, app, cluster).awaitOutput("ready:");
                 var second = rig.startGateway(other, app, cluster).awaitOutput("ready:")) {
             first.awaitOutput("is running");
-            try (var producer = rig.producer(atTheFirst, "request.timeout.ms=10000", "delivery.timeout.ms=30000", "max.in.flight.requests.per.connection=2")) {
+            try (var producer = rig.producer(
+                    atTheFirst,
+                    "request.timeout.ms=10000",
+                    "delivery.timeout.ms=30000",
+                    "max.in.flight.requests.per.connection=2")) {
                 producer.send(new ProducerRecord<>(topic, 0, null, "elsewhere")).get();
                 first.signal("STOP");
                 var stuck = producer.send(new ProducerRecord<>(topic, 1, null, "first"));
                 second.awaitOutput("This gateway serves");
                 producer.send(new ProducerRecord<>(topic, 0, null, "stuck too"));
-Thread.sleep(200);
-// Its connection to the frozen holder is full now, so it asks the other who leads.
+                Thread.sleep(200);
+                // Its connection to the frozen holder is full now, so it asks the other who leads.
                 producer.partitionsFor(unseen);
                 assertThat(stuck).isNotDone();
 
@@ -102,16 +106,20 @@ Thread.sleep(200);
         try (var first = rig.startGateway(one, app, cluster).awaitOutput("ready:");
                 var _ = rig.startGateway(other, app, cluster).awaitOutput("ready:")) {
             first.awaitOutput("is running");
-            try (var producer = rig.producer(atTheFirst, "request.timeout.ms=8000", "delivery.timeout.ms=15500", "reconnect.backoff.ms=500")) {
+            try (var producer = rig.producer(
+                    atTheFirst, "request.timeout.ms=8000", "delivery.timeout.ms=15500", "reconnect.backoff.ms=500")) {
                 producer.send(new ProducerRecord<>(topic, "before")).get();
                 first.signal("STOP");
 
-                assertThat(producer.send(new ProducerRecord<>(topic, "after")).get().offset()).isOne();
+                assertThat(producer.send(new ProducerRecord<>(topic, "after"))
+                                .get()
+                                .offset())
+                        .isOne();
             }
         }
     }
 
-@Test
+    @Test
     void aJavaProducerThatHasBeenForgottenGoesOnFromItsNumberAtTheSecondTry() throws Exception {
         String topic = rig.topic(1);
         MemoryRecords batch = RawKafkaClient.records(Compression.NONE, 1, 0, 40, "after a long pause");
