@@ -127,7 +127,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [slowing-down-and-not-refusing](slowing-down-and-not-refusing.md) | The gateway reads more slowly when it is short of memory, and sends nothing without a quorum. | Holds |
 | [kafkajs-without-guesses](kafkajs-without-guesses.md) | A pause no longer counts as a lost answer, and what Kafka's own broker does to kafkajs. | Holds |
 | [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
-| [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Holds |
+| [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Amended by [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) |
+| [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) | Four faults of a handover between gateways that both run, and a probe that says who reaches the exchange. | Holds |
+| [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, what stays refused, and other people's programs as tests. | Holds |
 | [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |
 
 ## The shape of the code

@@ -23,7 +23,7 @@ That count missed a fifth answer, which a second reading found: the acknowledgem
 
 ## A third reading
 
-It gave three leads. The first is fixed. The other two have been neither run nor refuted, and are in the [known issues](../docs/known-issues.md#not-settled).
+It gave three leads. All three proved true, and [the fourth reading](gateways-that-cannot-see-each-other.md) has the fixes of the last two.
 
 1. **A heartbeat could be confirmed after the claim had run out.** The claim was checked when the request came. The answer then waited behind the app's other group requests, and behind the earlier answers of its connection.
    So it could renew a consumer's session later than the successor allows for, and a partition could briefly have two owners. `LateHeartbeatTest` showed the late answer with a fetch in front of it and a frozen gateway, which needs no cluster.

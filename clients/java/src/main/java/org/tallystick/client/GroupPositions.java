@@ -117,7 +117,12 @@ public final class GroupPositions {
      * offset 0, or it would skip what was published between the growth and its next start.
      */
     public boolean isAddedSince(TopicLayout topic, int index) {
-        IntPredicate hasPosition = at -> bookmarks.byPartition().containsKey(new TopicPartition(topic.name(), at));
+        return isAddedSince(topic.name(), topic, index);
+    }
+
+    /** The same for positions under another name, such as those in the gateway's topic of receipts. */
+    public boolean isAddedSince(String name, TopicLayout topic, int index) {
+        IntPredicate hasPosition = at -> bookmarks.byPartition().containsKey(new TopicPartition(name, at));
         return !hasPosition.test(index)
                 && IntStream.range(0, topic.placementOf(index).firstIndex()).anyMatch(hasPosition);
     }

@@ -26,6 +26,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.tallystick.gateway.admin.ClusterMetadata;
+import org.tallystick.gateway.admin.PartitionAdmin;
 import org.tallystick.gateway.admin.TopicAdmin;
 import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
@@ -106,12 +107,16 @@ final class RequestRouter implements RequestHandler {
             case MetadataRequest metadata ->
                 shared.newTopics
                         .createMissing(metadata, memory.user())
+
+                        // A client asks only every few minutes whether a topic has grown.
+                        .thenCompose(_ -> app.refreshIfDue())
                         .thenCompose(_ -> clusterFor(software))
                         .thenCompose(shown -> shown.metadata(app, metadata))
                         .thenApply(this::inTheClientsOrder);
             case DescribeClusterRequest _ -> clusterFor(software).thenApply(shown -> shown.describe(app));
             case FindCoordinatorRequest find -> clusterFor(software).thenApply(shown -> shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
+            case CreatePartitionsRequest grow -> PartitionAdmin.grow(app, grow);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
             // librdkafka would wait in silence for a broker that offers this.
@@ -123,7 +128,7 @@ final class RequestRouter implements RequestHandler {
             case DescribeAclsRequest _ ->
                 CompletableFuture.failedFuture(Errors.SECURITY_DISABLED.exception(
                         "There are no ACLs. A topic's settings show its publishers and readers."));
-            case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->
+            case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _ ->
                 CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
             default ->
                 shared.coordinator.answer(

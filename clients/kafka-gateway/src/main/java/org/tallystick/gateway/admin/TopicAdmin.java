@@ -67,6 +67,11 @@ public final class TopicAdmin {
                 "No app can delete or change a topic by itself. Ask your member to propose it with `tally proposal`; a quorum of members must approve whatever could destroy or expose data.");
     }
 
+    static ApiException noAssignments() {
+        return new InvalidReplicaAssignmentException(
+                "Every member holds every partition, so replicas cannot be assigned.");
+    }
+
     /** Kafka's own way of refusing this request drops the reason. */
     public static ApiMessage refuse(DeleteTopicsRequest request) {
         var answer = (DeleteTopicsResponseData)
@@ -148,8 +153,7 @@ public final class TopicAdmin {
     /** Every member holds every partition, so the replication factor is not looked at. */
     static CreateTopic commandOf(CreatableTopic asked, TopicPolicy policy, String user) {
         if (!asked.assignments().isEmpty()) {
-            throw new InvalidReplicaAssignmentException(
-                    "Every member holds every partition, so replicas cannot be assigned.");
+            throw noAssignments();
         }
         if (ReceiptTopics.isReceiptsTopic(asked.name())) {
             throw new InvalidTopicException("The gateway keeps names that begin so for receipts.");

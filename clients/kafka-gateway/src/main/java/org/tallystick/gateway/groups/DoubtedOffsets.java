@@ -26,6 +26,8 @@ import org.tallystick.ledger.governance.Right;
 final class DoubtedOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
+    private static final String ADDED_NOTE =
+            "Not committed. The partition was added to the topic, so this is the start.";
 
     private final GatewayApp app;
     private final String group;
@@ -45,7 +47,26 @@ final class DoubtedOffsets {
         return positions
                 .warningsAbout(partitions, app.client())
                 .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
+                .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
                 .thenApply(_ -> saved.with(starts));
+    }
+
+    /** With {@code auto.offset.reset=latest}, a consumer would skip what came to a new partition before it heard of that. */
+    private CompletableFuture<Void> startIfAdded(TopicPartition asked) {
+        if (saved.byPartition().isEmpty() || saved.byPartition().containsKey(asked)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return unlessUnreadable(app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+                .thenCompose(partition -> app.topic(partition.topic()))
+                .thenCompose(topic -> positions.isAddedSince(asked.topic(), topic, asked.partition())
+                        ? startOf(asked).thenAccept(start -> starts.put(asked, new Bookmark(start, null, ADDED_NOTE)))
+                        : CompletableFuture.completedFuture(null)));
+    }
+
+    private static CompletableFuture<Void> unlessUnreadable(CompletableFuture<Void> step) {
+        return step.exceptionallyCompose(error -> OffsetMessages.isUnreadable(error)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<List<Void>> heed(PositionWarning warning) {
@@ -56,17 +77,13 @@ final class DoubtedOffsets {
             if (doubted == null && !isRecent) {
                 return CompletableFuture.completedFuture(null);
             }
-            return startOf(partition)
-                    .thenAccept(start -> {
-                        if (doubted == null) {
-                            starts.put(partition, new Bookmark(start, null, NOTE));
-                        } else if (doubted.nextOffset() != start) {
-                            throw refusalOf(partition, doubted);
-                        }
-                    })
-                    .exceptionallyCompose(error -> OffsetMessages.isUnreadable(error)
-                            ? CompletableFuture.completedFuture(null)
-                            : CompletableFuture.failedFuture(error));
+            return unlessUnreadable(startOf(partition).thenAccept(start -> {
+                if (doubted == null) {
+                    starts.put(partition, new Bookmark(start, null, NOTE));
+                } else if (doubted.nextOffset() != start) {
+                    throw refusalOf(partition, doubted);
+                }
+            }));
         });
     }
 

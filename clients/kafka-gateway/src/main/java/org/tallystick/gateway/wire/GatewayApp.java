@@ -26,6 +26,7 @@ import org.tallystick.ledger.roster.Names;
 public final class GatewayApp {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayApp.class);
     private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long REFRESH_WAIT_MILLIS = 500;
 
     private final TallyClient client;
     private final String member;
@@ -119,9 +120,7 @@ public final class GatewayApp {
         if (topic == null || !Names.isValid(topic)) {
             return CompletableFuture.failedFuture(invalidName());
         }
-        if (System.nanoTime() - refreshedAtNanos > REFRESH_NANOS) {
-            refresh();
-        }
+        var _ = refreshIfDue();
         Topic known = latest.get(topic);
         return (known != null
                         ? CompletableFuture.completedFuture(known)
@@ -186,10 +185,22 @@ public final class GatewayApp {
                 + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
     }
 
+    public void onGrown(Topic topic) {
+        latest.merge(
+                topic.name(), topic, (known, grown) -> grown.partitionCount() > known.partitionCount() ? grown : known);
+    }
+
+    /** Completes when the topics have been looked up again, if that was due, and after half a second at the latest. */
+    public CompletableFuture<?> refreshIfDue() {
+        return System.nanoTime() - refreshedAtNanos > REFRESH_NANOS
+                ? refresh().copy().completeOnTimeout(null, REFRESH_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                : CompletableFuture.completedFuture(null);
+    }
+
     /** Never fails: without a quorum, what is known stands. */
     private synchronized CompletableFuture<?> refresh() {
+        refreshedAtNanos = System.nanoTime();
         if (refreshing.isDone()) {
-            refreshedAtNanos = System.nanoTime();
             refreshing = client.governance()
                     .readProven(catalog -> {
                         latest.replaceAll(
@@ -209,15 +220,16 @@ public final class GatewayApp {
         if (revoked.isDone()) {
             return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked.resultNow()));
         }
-        return refreshedUnless(found -> allows(found, right), topic).thenApply(found -> {
-            if (index < 0 || index >= found.partitionCount()) {
-                throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
-            }
-            if (!allows(found, right)) {
-                throw forbidden(right.verb(), found);
-            }
-            return new TopicPartition(found.name(), index);
-        });
+        return refreshedUnless(found -> allows(found, right) && index < found.partitionCount(), topic)
+                .thenApply(found -> {
+                    if (index < 0 || index >= found.partitionCount()) {
+                        throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
+                    }
+                    if (!allows(found, right)) {
+                        throw forbidden(right.verb(), found);
+                    }
+                    return new TopicPartition(found.name(), index);
+                });
     }
 
     public boolean allows(Topic topic, Right right) {

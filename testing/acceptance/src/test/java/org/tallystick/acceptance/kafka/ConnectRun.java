@@ -1,18 +1,20 @@
 package org.tallystick.acceptance.kafka;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import org.tallystick.acceptance.cli.TallyProcess;
-import java.nio.file.Path;
-import java.util.List;
+
 import java.io.IOException;
-import org.tallystick.client.model.Message;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.model.Message;
 
 /** Kafka Connect in distributed mode copies a file's lines through a topic into another file. */
 final class ConnectRun {
@@ -52,7 +54,10 @@ final class ConnectRun {
     }
 
     private TallyProcess startWorker(int port) throws IOException {
-        return stage.startJava("kafka", "org.apache.kafka.connect.cli.ConnectDistributed", stage.write("worker-" + port + ".properties", """
+        return stage.startJava(
+                "kafka",
+                "org.apache.kafka.connect.cli.ConnectDistributed",
+                stage.write("worker-" + port + ".properties", """
                 bootstrap.servers=%s
                 listeners=http://127.0.0.1:%d
                 group.id=connect
@@ -69,9 +74,16 @@ final class ConnectRun {
     /** A worker refuses while it starts or rebalances. */
     private static void addConnector(int port, String name, String settings) {
         var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/connectors/" + name + "/config"))
-                .header("Content-Type", "application/json").PUT(HttpRequest.BodyPublishers.ofString(settings)).build();
+                .header("Content-Type", "application/json")
+                .PUT(HttpRequest.BodyPublishers.ofString(settings))
+                .build();
         try (var http = HttpClient.newHttpClient()) {
-            ProgramStage.await("Connect had taken the " + name, () -> http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() / 100 == 2);
+            ProgramStage.await(
+                    "Connect had taken the " + name,
+                    () -> http.send(request, HttpResponse.BodyHandlers.discarding())
+                                            .statusCode()
+                                    / 100
+                            == 2);
         }
     }
 
@@ -86,7 +98,9 @@ final class ConnectRun {
     /** A sink may be given records again after a rebalance, with any broker. */
     private void awaitCopied(int count) throws IOException {
         List<String> lines = GatewayRig.messages(0, count);
-        ProgramStage.await("the sink had " + count + " lines", () -> Files.readAllLines(sink).contains(lines.getLast()));
+        ProgramStage.await(
+                "the sink had " + count + " lines",
+                () -> Files.readAllLines(sink).contains(lines.getLast()));
         assertThat(stage.rig.log(TOPIC)).map(Message::text).isEqualTo(lines);
         assertThat(Files.readAllLines(sink).stream().distinct()).isEqualTo(lines);
     }

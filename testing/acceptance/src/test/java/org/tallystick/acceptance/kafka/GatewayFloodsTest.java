@@ -195,6 +195,8 @@ class GatewayFloodsTest {
             for (int n = 0; n < 1_000; n++) {
                 var join = new JoinGroupRequestData()
                         .setGroupId(gatewayRig.name("group"))
+                        // Any other consumer would first be told to come back with an ID.
+                        .setGroupInstanceId("static")
                         .setProtocolType("consumer")
                         .setSessionTimeoutMs(600_000)
                         .setRebalanceTimeoutMs(600_000);

@@ -1,7 +1,8 @@
 package org.tallystick.acceptance.kafka;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
+
 /** Runs programs from Kafka's world against real nodes, each as an app with two gateways. {@code tools/kafka-programs} starts it. */
 public final class KafkaPrograms {
     private KafkaPrograms() {}

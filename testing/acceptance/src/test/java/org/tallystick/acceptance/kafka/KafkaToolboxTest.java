@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -18,6 +21,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -78,6 +82,34 @@ class KafkaToolboxTest {
         assertThat(rig.client.listTopics().join().topics())
                 .map(Topic::name)
                 .noneMatch(name -> name.endsWith("mistyped"));
+    }
+
+    @Test
+    void aGroupThatStartsAtTheEndSkipsNothingInAPartitionThatIsAddedLater() throws Exception {
+        rig.client.createTopic("customs.growing", 1).join();
+        var toThree = Map.of("customs.growing", NewPartitions.increaseTo(3));
+        var dryRun = new CreatePartitionsOptions().validateOnly(true);
+        try (Admin admin = Admin.create(rig.settings());
+                var producer = rig.producer();
+                var consumer = rig.consumer("group.id=steady")) {
+            consumer.commitSync(Map.of(new TopicPartition("customs.growing", 0), new OffsetAndMetadata(0)));
+
+            admin.createPartitions(toThree, dryRun).all().get();
+            admin.createPartitions(toThree).all().get();
+            producer.send(new ProducerRecord<>("customs.growing", 2, null, "early"))
+                    .get();
+            consumer.subscribe(List.of("customs.growing"));
+
+            assertThat(GatewayRig.poll(consumer, 1)).map(ConsumerRecord::value).containsExactly("early");
+            assertThatThrownBy(admin.createPartitions(toThree).all()::get)
+                    .hasCauseInstanceOf(InvalidPartitionsException.class);
+            var ofEveryone = Map.of(rig.topic(1), NewPartitions.increaseTo(2));
+            for (var options : List.of(dryRun, new CreatePartitionsOptions())) {
+                assertThatThrownBy(admin.createPartitions(ofEveryone, options).all()::get)
+                        .hasCauseInstanceOf(PolicyViolationException.class)
+                        .hasMessageContaining("tally propose partitions");
+            }
+        }
     }
 
     @Test

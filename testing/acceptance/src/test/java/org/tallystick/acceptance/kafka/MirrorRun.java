@@ -1,24 +1,25 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Instant;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.tallystick.acceptance.cli.TallyProcess;
-import java.util.Map;
-import java.util.List;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.function.IntConsumer;
-import java.util.ArrayList;
+
 import java.io.IOException;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import java.nio.file.Files;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.Uuid;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.tallystick.acceptance.cli.TallyProcess;
 
 /** Follows docs/guides/from-kafka.md, with the settings that it gives MirrorMaker 2, from Kafka's own broker. */
 final class MirrorRun {
@@ -40,18 +41,38 @@ final class MirrorRun {
         try (Admin old = Admin.create(stage.rig.settings(atKafka));
                 Admin exchange = Admin.create(stage.rig.settings(atGateways));
                 var producer = stage.rig.producer(atKafka)) {
-            old.createTopics(List.of(new NewTopic("orders", PARTITIONS, (short) 1).configs(Map.of("retention.ms", "7776000000")))).all().get();
-            IntConsumer send = n -> producer.send(new ProducerRecord<>("orders", n % PARTITIONS, yesterdayMillis + n, "key " + n, "message " + n));
+            old.createTopics(List.of(new NewTopic("orders", PARTITIONS, (short) 1)
+                            .configs(Map.of("retention.ms", "7776000000"))))
+                    .all()
+                    .get();
+            IntConsumer send = n -> producer.send(
+                    new ProducerRecord<>("orders", n % PARTITIONS, yesterdayMillis + n, "key " + n, "message " + n));
             IntStream.range(0, 300).forEach(send);
-            stage.startJava("kafka", "org.apache.kafka.connect.mirror.MirrorMaker", stage.write("mirror.properties", settingsInTheGuide()));
+            stage.startJava(
+                    "kafka",
+                    "org.apache.kafka.connect.mirror.MirrorMaker",
+                    stage.write("mirror.properties", settingsInTheGuide()));
             stage.awaitLog(COPY, 300);
 
             stage.feedThroughFaults(300, 900, send);
             assertCopied(900);
 
-            old.alterConsumerGroupOffsets("billing", IntStream.range(0, PARTITIONS).boxed()
-                    .collect(Collectors.toMap(index -> new TopicPartition("orders", index), _ -> new OffsetAndMetadata(290)))).all().get();
-            ProgramStage.await("the group's offsets were copied", () -> exchange.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get().size() == PARTITIONS);
+            old.alterConsumerGroupOffsets(
+                            "billing",
+                            IntStream.range(0, PARTITIONS)
+                                    .boxed()
+                                    .collect(Collectors.toMap(
+                                            index -> new TopicPartition("orders", index),
+                                            _ -> new OffsetAndMetadata(290))))
+                    .all()
+                    .get();
+            ProgramStage.await(
+                    "the group's offsets were copied",
+                    () -> exchange.listConsumerGroupOffsets("billing")
+                                    .partitionsToOffsetAndMetadata()
+                                    .get()
+                                    .size()
+                            == PARTITIONS);
         }
         try (var moved = stage.rig.consumer(atGateways, "group.id=billing", "auto.offset.reset=none")) {
             moved.subscribe(List.of(COPY));
@@ -70,13 +91,16 @@ final class MirrorRun {
             assertThat(copy.key()).asString(StandardCharsets.UTF_8).isEqualTo("key " + n);
             assertThat(copy.content().timestampMillis()).isEqualTo(yesterdayMillis + n);
         });
-        assertThat(stage.rig.client.topic(COPY).join().retention().millis()).isEqualTo(Duration.ofDays(90).toMillis());
+        assertThat(stage.rig.client.topic(COPY).join().retention().millis())
+                .isEqualTo(Duration.ofDays(90).toMillis());
     }
 
     private String settingsInTheGuide() throws IOException {
         String guide = Files.readString(TallyProcess.ROOT.resolve("docs/guides/from-kafka.md"));
         int start = guide.indexOf("clusters = ");
-        return guide.substring(start, guide.indexOf("```", start)).replace("localhost:19092", kafka).replace("localhost:9092,localhost:9093", stage.gateways);
+        return guide.substring(start, guide.indexOf("```", start))
+                .replace("localhost:19092", kafka)
+                .replace("localhost:9092,localhost:9093", stage.gateways);
     }
 
     private void startKafka() throws IOException {
@@ -90,7 +114,16 @@ final class MirrorRun {
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
                 """.formatted(kafka, GatewayRig.freePort()));
-        stage.startJava("kafka", "kafka.tools.StorageTool", "format", "-t", Uuid.randomUuid().toString(), "-c", settings).finish().succeeded();
+        stage.startJava(
+                        "kafka",
+                        "kafka.tools.StorageTool",
+                        "format",
+                        "-t",
+                        Uuid.randomUuid().toString(),
+                        "-c",
+                        settings)
+                .finish()
+                .succeeded();
         stage.startJava("kafka", "kafka.Kafka", settings).awaitOutput("Kafka Server started");
     }
 }

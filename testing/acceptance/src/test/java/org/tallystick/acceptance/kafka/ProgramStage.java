@@ -1,20 +1,22 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import org.tallystick.acceptance.cli.TallyProcess;
-import java.util.List;
+
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.IntConsumer;
-import org.tallystick.faults.control.Fault;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.Objects;
-import java.nio.file.Files;
-import org.tallystick.faults.ActiveFault;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.model.Message;
+import org.tallystick.faults.ActiveFault;
+import org.tallystick.faults.control.Fault;
+
 /** What one of the {@link KafkaPrograms} runs on: an app of its own, a cluster of two gateways, and the faults. Closing it kills its processes. */
 final class ProgramStage implements AutoCloseable {
     final GatewayRig rig;
@@ -47,14 +49,19 @@ final class ProgramStage implements AutoCloseable {
             }
         }
         processes.get(1).awaitOutput("This gateway serves");
-        await("the member had tampered with what the program read", () -> Objects.requireNonNull(tampering).fired() > 0);
+        await(
+                "the member had tampered with what the program read",
+                () -> Objects.requireNonNull(tampering).fired() > 0);
     }
 
     /** @param jars names a file with their paths, which {@code tools/kafka-programs} has written */
     TallyProcess startJava(String jars, String... arguments) throws IOException {
         var command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx768m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp",
+                "-Xmx768m",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-cp",
                 Files.readString(rig.folder.resolve(jars + ".classpath")).strip()));
         command.addAll(List.of(arguments));
         processes.add(TallyProcess.start(rig.folder, Map.of(), command));
@@ -68,7 +75,13 @@ final class ProgramStage implements AutoCloseable {
 
     /** What the topic holds once it has so many records, as the native client verifies it. */
     List<Message> awaitLog(String topic, int count) {
-        await(topic + " had " + count + " records", () -> rig.client.topic(topic).handle((_, error) -> error == null).join() && rig.log(topic).size() >= count);
+        await(
+                topic + " had " + count + " records",
+                () -> rig.client
+                                .topic(topic)
+                                .handle((_, error) -> error == null)
+                                .join()
+                        && rig.log(topic).size() >= count);
         return rig.log(topic);
     }
 

@@ -1,20 +1,22 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
-import org.apache.kafka.streams.kstream.Materialized;
-import org.apache.kafka.common.serialization.Serdes;
-import java.util.function.IntConsumer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.HashMap;
-import org.tallystick.ledger.log.Retention;
-import org.apache.kafka.streams.KafkaStreams;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import org.apache.kafka.streams.StreamsBuilder;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.tallystick.ledger.log.Retention;
+
 /** A Streams job counts each customer's orders, which takes a repartition topic and a changelog, and joins that to a table of names. */
 final class StreamsRun {
     private static final int CUSTOMERS = 10;
@@ -26,10 +28,13 @@ final class StreamsRun {
     }
 
     void run() throws Exception {
-        Stream.of("customs.sales", "customs.names", "customs.totals").forEach(topic -> stage.rig.client.createTopic(topic, 2).join());
+        Stream.of("customs.sales", "customs.names", "customs.totals")
+                .forEach(topic -> stage.rig.client.createTopic(topic, 2).join());
         try (var producer = stage.rig.producer()) {
-            IntStream.range(0, CUSTOMERS).forEach(n -> producer.send(new ProducerRecord<>("customs.names", "customer " + n, "name " + n)));
-            IntConsumer order = n -> producer.send(new ProducerRecord<>("customs.sales", "order " + n, "customer " + n % CUSTOMERS));
+            IntStream.range(0, CUSTOMERS)
+                    .forEach(n -> producer.send(new ProducerRecord<>("customs.names", "customer " + n, "name " + n)));
+            IntConsumer order = n ->
+                    producer.send(new ProducerRecord<>("customs.sales", "order " + n, "customer " + n % CUSTOMERS));
             try (var _ = start("first-state")) {
                 IntStream.range(0, 200).forEach(order);
                 awaitTotalsOf(200);
@@ -41,9 +46,18 @@ final class StreamsRun {
                 awaitTotalsOf(700);
             }
         }
-        Retention ofRepartition = stage.rig.client.topic("customs.counting-counts-repartition").join().retention();
+        Retention ofRepartition = stage.rig
+                .client
+                .topic("customs.counting-counts-repartition")
+                .join()
+                .retention();
         assertThat(ofRepartition.millis()).isEqualTo(Duration.ofDays(7).toMillis());
-        assertThat(stage.rig.client.topic("customs.counting-counts-changelog").join().retention()).isEqualTo(Retention.FOREVER);
+        assertThat(stage.rig
+                        .client
+                        .topic("customs.counting-counts-changelog")
+                        .join()
+                        .retention())
+                .isEqualTo(Retention.FOREVER);
     }
 
     private KafkaStreams start(String stateFolder) {
@@ -55,21 +69,25 @@ final class StreamsRun {
                 .toStream()
                 .to("customs.totals");
         String strings = Serdes.StringSerde.class.getName();
-        var streams = new KafkaStreams(job.build(), stage.rig.settings(
-                "bootstrap.servers=" + stage.gateways,
-                "application.id=customs.counting",
-                "default.key.serde=" + strings,
-                "default.value.serde=" + strings,
-                "topic.retention.ms=" + Duration.ofDays(7).toMillis(),
-                "commit.interval.ms=500",
-                "session.timeout.ms=10000",
-                "state.dir=" + stage.rig.folder.resolve(stateFolder)));
+        var streams = new KafkaStreams(
+                job.build(),
+                stage.rig.settings(
+                        "bootstrap.servers=" + stage.gateways,
+                        "application.id=customs.counting",
+                        "default.key.serde=" + strings,
+                        "default.value.serde=" + strings,
+                        "topic.retention.ms=" + Duration.ofDays(7).toMillis(),
+                        "commit.interval.ms=500",
+                        "session.timeout.ms=10000",
+                        "state.dir=" + stage.rig.folder.resolve(stateFolder)));
         streams.start();
         return streams;
     }
 
     private void awaitTotalsOf(int orders) {
-        Set<String> expected = IntStream.range(0, CUSTOMERS).mapToObj(n -> "name " + n + ": " + orders / CUSTOMERS).collect(Collectors.toSet());
+        Set<String> expected = IntStream.range(0, CUSTOMERS)
+                .mapToObj(n -> "name " + n + ": " + orders / CUSTOMERS)
+                .collect(Collectors.toSet());
         ProgramStage.await("the totals were " + expected, () -> {
             var latest = new HashMap<ByteBuffer, String>();
             stage.rig.log("customs.totals").forEach(total -> latest.put(ByteBuffer.wrap(total.key()), total.text()));

@@ -1,0 +1,28 @@
+# Kafka's toolbox
+
+**Problem.** Of 65 tests in librdkafka's suite that pass on Kafka, 19 passed here. Connect in distributed mode and MirrorMaker 2 had never run.
+
+**Topics on first use** are on in `tally dev` and off elsewhere. Kafka's consumers ask for creation by default too. A mistyped name would take partitions from the member's share until a quorum deleted it, and could never be used again.
+
+**Deleting a topic opens no proposal.** A proposal is signed by the member's authority key, which also issues credentials and votes. A gateway that held it would let any of its users speak for the member. The refusal gives the command instead.
+
+**A new partition is read from its start** by a group that has offsets in the earlier ones. Kafka skips what came before the consumer heard of it. The price is that a new group which starts at the end, and has committed in only some partitions of a topic that grew long ago, reads the added ones whole.
+
+**`group.protocol=consumer` is offered and then refused.** When it was not offered, librdkafka waited in silence for a broker that had it.
+
+## Offsets by the records' own time
+
+After MirrorMaker has copied a month, all of it has today's certified time, and a look-up of last Tuesday gave offset 0.
+
+| Option | Why not |
+|---|---|
+| An index at the nodes | They cannot read encrypted records. And "no earlier record is that late" cannot be proven without a field in each batch's header. |
+| A binary search | Timestamps need not rise, so it could skip records. |
+| A switch | One gateway could not serve both kinds of app. |
+| **Read on from a minute before that time by the certified clock.** | Chosen. It is exact unless a record is stamped over a minute ahead. |
+
+The twin topic of receipts shows certified times as its timestamps, so it keeps the old look-up with no switch. A search goes on between the client's retries, so a long one does not hold the connection.
+
+## Other people's programs
+
+`tools/kafka-programs` runs four.
