@@ -73,7 +73,7 @@ class OffsetsByTimeTest {
         var partition = new TopicPartition(gatewayRig.topic(1), 0);
         var random = new Random(3);
         List<Long> stamps = IntStream.range(0, 20_000)
-                .mapToObj(n -> 1_000_000L + 10 * n + random.nextInt(5_000))
+                .mapToObj(n -> 1_000_000L + 10L * n + random.nextInt(5_000))
                 .toList();
         try (var producer = gatewayRig.producer()) {
             stamps.forEach(stamp -> producer.send(new ProducerRecord<>(partition.topic(), 0, stamp, null, "old")));
