@@ -27,7 +27,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 public final class S3Objects implements ObjectStore {
     private static final Duration CONNECTING = Duration.ofSeconds(5);
     private static final Duration SILENCE = Duration.ofSeconds(15);
-    private static final Duration WHOLE_CALL = Duration.ofSeconds(120);
+    private static final Duration WHOLE_CALL = Duration.ofMinutes(2);
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     public record Settings(URI endpoint, String region, String bucket, String accessKey, String secretKey) {

@@ -122,8 +122,8 @@ final class BacklogWriter {
 
     /** Ends each partition with a checkpoint, since what follows the last one stays on the disk. */
     static void checkpoint(ExchangeFolder exchange) {
-        try (Store store =
-                DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), System.err::println)) {
+        Consumer<String> notes = System.err::println;
+        try (Store store = DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), notes)) {
             var writer = new BacklogWriter(exchange, store, 0);
             for (RecoveredPartition log : store.recovered().partitions()) {
                 ChainHead head = log.certified();
