@@ -12,7 +12,11 @@ public record RecordOrigin(int partitionId, PublisherId publisher, long sequence
     }
 
     @Override
-    public void write(ByteWriter out) {
+public byte[] encode() {
+return new ByteWriter(Integer.BYTES + publisher.sizeBytes() + Long.BYTES).put(this).array();
+}
+
+@Override public void write(ByteWriter out) {
         out.u32(partitionId).put(publisher).i64(sequence);
     }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.client.model;
 
+import org.tallystick.ledger.crypto.NativeProvider;
+import java.security.Provider;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidAlgorithmParameterException;
@@ -25,7 +27,8 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, Byt
     public static final int SALT_BYTES = 24;
     public static final int KEY_BYTES = 32;
     private static final int HEADER_BYTES = 1 + TopicKeyId.BYTES + SALT_BYTES + Digest.BYTES;
-    private static final int TAG_BYTES = 16;
+    private static final String AES_GCM = "AES/GCM/NoPadding";
+private static final int TAG_BYTES = 16;
     public static final int OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES;
 
     /** In the place where a plain record names its {@link Compression}. */
@@ -34,40 +37,41 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, Byt
     /** A key encrypts one text only, because the salt is a keyed hash of that text and its origin. So the nonce can be fixed. */
     private static final GCMParameterSpec NONCE = new GCMParameterSpec(8 * TAG_BYTES, new byte[12]);
 
-    /** The JDK's, which is what Tink calls. Tink's own interface draws the nonce, and a resend must have the same bytes (P4). */
-    private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(SealedRecord::newCipher);
+    /** Tink's own interface draws the nonce, and a resend must have the same bytes (P4). */
+private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(SealedRecord::newCipher);
 
-    private static Cipher newCipher() {
-        try {
-            return Cipher.getInstance("AES/GCM/NoPadding");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("Every Java runtime has AES-GCM", e);
-        }
-    }
+/** The JDK's needs large tables to expand a key, which are cold when a message comes. See journal/cheaper-sealing.md. */
+private static Cipher newCipher() {
+Provider fast = NativeProvider.ifInUse();
+try {
+return fast == null ? Cipher.getInstance(AES_GCM) : Cipher.getInstance(AES_GCM, fast);
+} catch (GeneralSecurityException e) {
+throw new IllegalStateException("Every Java runtime has AES-GCM", e);
+}
+}
 
-    private static Cipher cipherFor(int mode, byte[] messageKey, RecordOrigin origin) throws GeneralSecurityException {
-        var key = new SecretKeySpec(messageKey, "AES");
-        Cipher cipher = CIPHER.get();
-        try {
-            cipher.init(mode, key, NONCE);
-        } catch (InvalidAlgorithmParameterException repeated) {
-            // A cipher refuses to encrypt twice running under one key and nonce, as it must for a resend.
-            cipher = newCipher();
-            cipher.init(mode, key, NONCE);
-        }
-        cipher.updateAAD(origin.encode());
-        return cipher;
-    }
+private static Cipher cipherFor(int mode, byte[] messageKey, RecordOrigin origin) throws GeneralSecurityException {
+var key = new SecretKeySpec(messageKey, "AES");
+Cipher cipher = CIPHER.get();
+try {
+cipher.init(mode, key, NONCE);
+} catch (InvalidAlgorithmParameterException repeated) {
+// A cipher refuses to encrypt under the key and nonce that it used last, as it must for a resend.
+cipher = newCipher();
+cipher.init(mode, key, NONCE);
+}
+cipher.updateAAD(origin.encode());
+return cipher;
+}
 
-    /** @param messageKey one that is never used for another text or origin */
+/** @param messageKey one that is never used for another text or origin */
     public static byte[] seal(TopicKeyId keyId, byte[] salt, byte[] messageKey, RecordOrigin origin, byte[] plain) {
-        byte[] header = new ByteWriter(HEADER_BYTES)
+        byte[] record = new ByteWriter(plain.length + OVERHEAD_BYTES)
                 .u8(MARK)
                 .put(keyId)
                 .raw(salt)
                 .put(commitmentTo(messageKey))
-                .toArray();
-        byte[] record = Arrays.copyOf(header, plain.length + OVERHEAD_BYTES);
+                .array();
         try {
             cipherFor(Cipher.ENCRYPT_MODE, messageKey, origin).doFinal(plain, 0, plain.length, record, HEADER_BYTES);
             return record;

@@ -21,7 +21,7 @@ final class NativeEd25519 {
     /** Null where the provider cannot load. */
     static final @Nullable NativeEd25519 INSTANCE = load();
 
-    private final Provider provider;
+    final Provider provider;
 
     private NativeEd25519(Provider provider) {
         this.provider = provider;
@@ -31,7 +31,8 @@ final class NativeEd25519 {
         try {
             // Without its own key factory the provider would convert the key again for every signature.
             System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
-            var provider = AmazonCorrettoCryptoProvider.INSTANCE;
+            // Not the shared instance, which lacks that factory if the application has used it before.
+var provider = new AmazonCorrettoCryptoProvider();
             if (provider.getLoadingError() != null) {
                 return null;
             }

@@ -42,7 +42,7 @@ public final class TopicKeys implements RecordSealer {
 
     private final Map<TopicKeyId.Series, byte[]> seeds = new HashMap<>(0);
     private byte @Nullable [] partitioning;
-    private final @Nullable Prf partitioner;
+    private final @Nullable HmacKey partitioner;
     private final @Nullable TopicKey latest;
     private final @Nullable String objection;
 
@@ -64,7 +64,7 @@ public final class TopicKeys implements RecordSealer {
         }
         grants.forEach(this::open);
         latest = grants.isEmpty() ? null : keys.get(grants.get(0).keyId());
-        partitioner = partitioning == null ? null : TopicKey.hmac(partitioning);
+        partitioner = partitioning == null ? null : new HmacKey(partitioning);
         objection = findObjection();
     }
 
@@ -199,7 +199,7 @@ public final class TopicKeys implements RecordSealer {
 
     /** Not negative. Without the topic's keys, nobody can tell which partition a guessed key would go to. */
     public int hashOf(byte[] messageKey) {
-        return ByteBuffer.wrap(TopicKey.compute(Objects.requireNonNull(partitioner), messageKey, Integer.BYTES))
+        return ByteBuffer.wrap(Objects.requireNonNull(partitioner).hash(messageKey))
                         .getInt()
                 & Integer.MAX_VALUE;
     }
