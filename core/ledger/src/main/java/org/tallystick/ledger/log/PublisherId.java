@@ -194,7 +194,11 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     }
 
     @Override
-    public boolean equals(@Nullable Object other) {
+public byte[] encode() {
+return encoded.clone();
+}
+
+@Override public boolean equals(@Nullable Object other) {
         return this == other
                 || (other instanceof PublisherId that
                         && fingerprint == that.fingerprint

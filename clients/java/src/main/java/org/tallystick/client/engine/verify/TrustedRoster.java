@@ -33,7 +33,10 @@ import org.tallystick.ledger.wire.ToClient;
 
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
 public final class TrustedRoster {
-    public final MemberSet members;
+    private static final int HOSTS_PER_TOPIC = 64;
+private static final int MAX_HOSTS_FOUND = 8192;
+
+public final MemberSet members;
     public final RetiredKeys retiredKeys = new RetiredKeys(this);
 
     private final ProofCache proofs;
@@ -49,7 +52,7 @@ public final class TrustedRoster {
      * The confirmed hosts that were last asked for, since every proof asks and the topics are cold by then. Each entry is a partition above its
      * group, in the place that the partition's low bits name. No topic has partition 0.
      */
-    private final long[] hostsFound = new long[64];
+    private long[] hostsFound = new long[HOSTS_PER_TOPIC];
 
     /** @param latest gives a later roster than its argument, if a connection has brought proof of one */
     public TrustedRoster(
@@ -106,7 +109,12 @@ public final class TrustedRoster {
     /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
     public void learnHosts(TopicLayout topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
-        Arrays.fill(hostsFound, 0);
+        int places = Math.min(MAX_HOSTS_FOUND, HOSTS_PER_TOPIC * Integer.highestOneBit(topicsByFirstPartition.size()));
+if (places > hostsFound.length) {
+hostsFound = new long[places];
+} else {
+Arrays.fill(hostsFound, 0);
+}
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */
