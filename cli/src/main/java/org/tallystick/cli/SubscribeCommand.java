@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import org.tallystick.client.GroupSubscriber;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -104,8 +105,16 @@ final class SubscribeCommand implements Callable<Integer> {
             names = "--group",
             paramLabel = "NAME",
             description =
-                    "Go on from where this group left off, and save in the exchange what has been printed. It shares that with the Kafka consumer group of this name. One reader at a time.")
+                    "Go on from where this group left off, and save in the exchange what has been printed. It shares that with the Kafka consumer group of this name. One reader at a time, unless all pass --share.")
     private @Nullable String group;
+
+    // It lets several processes divide a topic. It is off by default, because a lone reader takes over from a dead one
+    // at once, and
+    // these wait 10 s for it. Turn it on where one process cannot keep up. See journal/groups-without-a-coordinator.md.
+    @Option(
+            names = "--share",
+            description = "Divide the topic's partitions among the group's readers that run at the same time.")
+    private boolean shares;
 
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
@@ -114,20 +123,12 @@ final class SubscribeCommand implements Callable<Integer> {
     public Integer call() {
         Start start = start();
         try (TallyClient client = profile.connect();
-                Subscriber subscriber = client.newSubscriber();
-                SavedPositions saved = group == null ? null : client.savedPositions(group, this::onWarning)) {
-            Topic topic = TopicArguments.find(client, topicName, partition);
-            if (saved != null) {
-                resume(saved, subscriber, topic, start);
-            } else if (partition == null) {
-                subscriber.subscribe(topicName, start).join();
-            } else {
-                subscriber.seek(new TopicPartition(topicName, partition), start).join();
-            }
+                MessageFeed feed = open(client, start)) {
+
             if (start == Start.Landmark.END) {
                 System.err.println("Waiting for new messages in " + topicName + ".");
             }
-            print(subscriber, saved);
+            print(feed);
         } catch (IOException e) {
             if (!SafeOutput.isReaderGone(e)) {
                 throw new CommandException("The output could not be written: " + CommandException.describe(e));
@@ -144,6 +145,29 @@ final class SubscribeCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** If it fails, closing the client is enough. */
+    private MessageFeed open(TallyClient client, Start start) {
+        Topic topic = TopicArguments.find(client, topicName, partition);
+        if (group != null && shares) {
+            try (SavedPositions saved = client.savedPositions(group)) {
+                begun.addAll(saved.load().join().byPartition().keySet());
+            }
+            GroupSubscriber member = client.joinGroup(group, topicName, start, this::onWarning);
+            member.whenStarted().join();
+            return new MessageFeed.Share(member);
+        }
+        Subscriber subscriber = client.newSubscriber();
+        SavedPositions saved = group == null ? null : client.savedPositions(group, this::onWarning);
+        if (saved != null) {
+            resume(saved, subscriber, topic, start);
+        } else if (partition == null) {
+            subscriber.subscribe(topicName, start).join();
+        } else {
+            subscriber.seek(new TopicPartition(topicName, partition), start).join();
+        }
+        return new MessageFeed.Whole(subscriber, saved);
+    }
+
     private Start start() {
         if (max < 0 || (offset != null && offset >>> 61 != 0)) {
             throw new CommandException("--max and --offset count from 0.");
@@ -153,6 +177,9 @@ final class SubscribeCommand implements Callable<Integer> {
         }
         if (isRaw && json) {
             throw new CommandException("Give only one of --raw and --json.");
+        }
+        if (shares && group == null) {
+            throw new CommandException("--share divides a topic among a group's readers. Name the group with --group.");
         }
         if (group != null && partition != null) {
             throw new CommandException("A group reads every partition. Leave out --group or --partition.");
@@ -169,15 +196,15 @@ final class SubscribeCommand implements Callable<Integer> {
         return fromBeginning ? Start.beginning() : Start.end();
     }
 
-    private void print(Subscriber subscriber, @Nullable SavedPositions saved) throws IOException {
+    private void print(MessageFeed feed) throws IOException {
         // System.out would swallow write errors.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Terminal.showsOutput();
         long printed = 0;
         while (printed < max) {
-            List<Message> messages = poll(subscriber, saved);
+            List<Message> messages = poll(feed);
             // A partition whose position is contradicted is silent until its error comes, and is not idle.
-            if (messages.isEmpty() && idle != null && !subscriber.isHeldUp().join()) {
+            if (messages.isEmpty() && idle != null && !feed.wasHeldUp()) {
                 if (max == Long.MAX_VALUE) {
                     return;
                 }
@@ -190,8 +217,8 @@ final class SubscribeCommand implements Callable<Integer> {
                 printed++;
             }
             out.flush();
-            if (saved != null && !taken.isEmpty()) {
-                saved.save(taken.stream().map(Message::positionAfter).toList()).join();
+            if (!taken.isEmpty()) {
+                feed.save(taken.stream().map(Message::positionAfter).toList());
             }
         }
     }
@@ -200,8 +227,7 @@ final class SubscribeCommand implements Callable<Integer> {
         var positions = new HashMap<>(saved.load().join().byPartition());
         begun.addAll(positions.keySet());
         saved.resume(subscriber, topic, start).join();
-        // Where a position has expired, so may messages that the group never read.
-        begun.addAll(warnedOf);
+
         // The save fences an earlier reader, and makes the reported positions this key's own, so that they are reported
         // once.
         positions.keySet().retainAll(warnedOf);
@@ -229,13 +255,13 @@ final class SubscribeCommand implements Callable<Integer> {
         out.write('\n');
     }
 
-    private List<Message> poll(Subscriber subscriber, @Nullable SavedPositions saved) {
+    private List<Message> poll(MessageFeed feed) {
         while (true) {
             try {
-                return subscriber.poll(idle == null ? Duration.ofMinutes(1) : idle);
+                return feed.poll(idle == null ? Duration.ofMinutes(1) : idle);
             } catch (ClientException e) {
                 if (e.unreadable().isPresent()) {
-                    stepPast(e, saved);
+                    stepPast(e, feed);
                     continue;
                 }
                 Gap gap = e.gap().orElseThrow(() -> e);
@@ -245,26 +271,23 @@ final class SubscribeCommand implements Callable<Integer> {
                 }
                 System.err.println("Gap: " + gap);
                 // Whoever asks for the first message that is still kept has not missed those before it.
-                boolean isBeforeTheStart = begun.add(gap.topicPartition()) && fromBeginning;
+                // But where a position has expired, so may messages that the group never read.
+                boolean isBeforeTheStart =
+                        begun.add(gap.topicPartition()) && fromBeginning && !warnedOf.contains(gap.topicPartition());
                 if (firstMissed == null && !isBeforeTheStart) {
                     firstMissed = gap;
                 }
-                if (saved != null) {
-                    saved.save(List.of(gap.resumeAt())).join();
-                }
+                feed.save(List.of(gap.resumeAt()));
             }
         }
     }
 
-    private void stepPast(ClientException error, @Nullable SavedPositions saved) {
+    private void stepPast(ClientException error, MessageFeed feed) {
         if (!skipsUnreadable) {
             throw new CommandException(error.getMessage() + " To go on past it, pass --skip-unreadable.");
         }
         System.err.println(error.getMessage());
         unreadable++;
-        if (saved != null) {
-            saved.save(List.of(error.unreadable().orElseThrow().positionAfter()))
-                    .join();
-        }
+        feed.save(List.of(error.unreadable().orElseThrow().positionAfter()));
     }
 }

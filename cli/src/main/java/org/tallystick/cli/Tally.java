@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
             TopicCommand.class,
             PublishCommand.class,
             SubscribeCommand.class,
+            LagCommand.class,
             GatewayCommand.class,
             ReceiptCommand.class,
             VerifyCommand.class,

@@ -15,6 +15,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.AppId;
 
 /**
  * Keeps one {@link GroupTable} in the exchange, for {@link SavedPositions} and for the Kafka gateway. Its register is app-wide, so the
@@ -70,25 +71,38 @@ public final class PositionStore implements AutoCloseable {
     private volatile long renewalMillis = Retention.DEFAULT.millis() / RENEWALS_PER_RETENTION;
 
     private PositionStore(
-            TallyClient client, String name, Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel) {
+            TallyClient client,
+            AppId app,
+            String name,
+            Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel) {
         this.client = client;
         this.name = name;
-        this.register = client.appWideRegister(name);
+        this.register = new Register(client, app, name, Register.Kind.APP_WIDE);
         this.ofFirstLevel = ofFirstLevel;
     }
 
     /** Where the native reader of that name saves. */
     public static PositionStore ofReader(TallyClient client, String group) {
         return new PositionStore(
-                client, FirstLevelPositions.READER_PREFIX + group, () -> client.firstLevelPositions.ofReader(group));
+                client,
+                client.app(),
+                FirstLevelPositions.READER_PREFIX + group,
+                () -> client.firstLevelPositions.ofReader(group));
     }
 
     /** Where the Kafka consumer groups with that {@link GroupTable#indexOf index} commit. */
     public static PositionStore ofKafkaGroups(TallyClient client, int index) {
         return new PositionStore(
                 client,
+                client.app(),
                 FirstLevelPositions.TABLE_PREFIX + index,
                 () -> client.firstLevelPositions.ofKafkaGroups(index));
+    }
+
+    /** Any app's of the client's member, by its register's name. It lacks what was last saved at level 1, under that app's own keys. */
+    static CompletableFuture<GroupTable> positionsOf(TallyClient client, AppId app, String name) {
+        return new PositionStore(client, app, name, () -> CompletableFuture.completedFuture(Optional.empty()))
+                .readPositions();
     }
 
     /** As a quorum can prove it. */

@@ -33,6 +33,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 
 /**
@@ -74,23 +75,30 @@ public final class Register implements AutoCloseable {
     enum Kind {
         OF_THE_KEYS,
         BRIEF,
-        APP_WIDE
+        APP_WIDE,
+        BRIEF_AND_APP_WIDE
     }
 
     Register(TallyClient client, String name, Kind kind) {
+        this(client, client.app(), name, kind);
+    }
+
+    /** @param app another app of the client's member only for reading */
+    Register(TallyClient client, AppId app, String name, Kind kind) {
+        boolean isBrief = kind == Kind.BRIEF || kind == Kind.BRIEF_AND_APP_WIDE;
+        boolean isAppWide = kind == Kind.APP_WIDE || kind == Kind.BRIEF_AND_APP_WIDE;
         this.client = client;
-        this.member = client.roster().memberName(client.app().member());
-        this.topic = kind == Kind.BRIEF ? briefTopicOf(member) : topicOf(member);
-        this.retention = kind == Kind.BRIEF ? BRIEF : Retention.DEFAULT;
+        this.member = client.roster().memberName(app.member());
+        this.topic = isBrief ? briefTopicOf(member) : topicOf(member);
+        this.retention = isBrief ? BRIEF : Retention.DEFAULT;
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
         // With the app's name, or every app's register of one name would draw on one partition's budget of IDs.
-        this.hash = MerkleTree.leafHash(out -> out.string(client.app().name()).raw(key))
-                .a();
+        this.hash = MerkleTree.leafHash(out -> out.string(app.name()).raw(key)).a();
         this.id = new PublisherId(
-                client.app(),
+                app,
                 FIRST_INSTANCE | (hash & (FIRST_INSTANCE - 1)),
-                kind == Kind.APP_WIDE ? PublisherId.APP_WIDE : PublisherId.NO_EXPIRY);
+                isAppWide ? PublisherId.APP_WIDE : PublisherId.NO_EXPIRY);
     }
 
     /** Holds the registers of a member's apps. The first write creates it, for that member's apps only. */

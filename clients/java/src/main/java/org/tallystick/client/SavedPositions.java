@@ -41,6 +41,7 @@ public final class SavedPositions implements AutoCloseable {
     private final TallyClient client;
     private final String group;
     private final Consumer<PositionWarning> onWarning;
+    private final Runnable beforeWriting;
     private final PositionStore own;
     private final PositionStore commits;
 
@@ -75,7 +76,9 @@ public final class SavedPositions implements AutoCloseable {
         }
     }
 
-    SavedPositions(TallyClient client, String group, Consumer<PositionWarning> onWarning) {
+    /** @param beforeWriting runs once the write to be replaced is known. If it throws, nothing is written */
+    SavedPositions(TallyClient client, String group, Consumer<PositionWarning> onWarning, Runnable beforeWriting) {
+        this.beforeWriting = beforeWriting;
         this.client = client;
         this.group = group;
         this.onWarning = onWarning;
@@ -310,11 +313,15 @@ public final class SavedPositions implements AutoCloseable {
 
     private CompletableFuture<StoredTable> write(
             Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer, boolean isRenewal) {
-        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> new GroupPositions(
-                        group, committed, saved.table())
-                .afterSave(starts, newer)
-                .orElseThrow(() -> new ClientException(
-                        Failure.TOO_LARGE, "A reader's positions and their notes may take 1 MiB. Nothing was saved."));
+        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> {
+            beforeWriting.run();
+            return new GroupPositions(group, committed, saved.table())
+                    .afterSave(starts, newer)
+                    .orElseThrow(() -> new ClientException(
+                            Failure.TOO_LARGE,
+                            "A reader's positions and their notes may take 1 MiB. Nothing was saved."));
+        };
+
         Optional<StoredTable> before;
         synchronized (this) {
             before = Optional.ofNullable(held);

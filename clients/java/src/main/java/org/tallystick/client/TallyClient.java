@@ -1,6 +1,7 @@
 package org.tallystick.client;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
+import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
@@ -23,6 +25,7 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
@@ -212,15 +215,46 @@ public final class TallyClient implements AutoCloseable {
 
     /** Where a reader, or the Kafka consumer group, of this name goes on. Warnings about its positions are logged. */
     public SavedPositions savedPositions(String group) {
-        return savedPositions(
-                group,
-                warning -> System.getLogger(SavedPositions.class.getName())
-                        .log(System.Logger.Level.WARNING, warning.toString()));
+        return savedPositions(group, TallyClient::log);
+    }
+
+    private static void log(PositionWarning warning) {
+        System.getLogger(SavedPositions.class.getName()).log(System.Logger.Level.WARNING, warning.toString());
     }
 
     /** @param onWarning hears, before {@link SavedPositions#resume} starts to read, which positions are in doubt. It must not block. If it throws, nothing is read */
     public SavedPositions savedPositions(String group, Consumer<PositionWarning> onWarning) {
-        return new SavedPositions(this, group, onWarning);
+        return new SavedPositions(this, group, onWarning, () -> {});
+    }
+
+    /**
+     * Reads a share of the topic's partitions, beside the app's other processes that join this group. Warnings about its positions are logged.
+     *
+     * @param otherwise where the group starts if it has no {@linkplain #savedPositions saved positions} in the topic
+     */
+    public GroupSubscriber joinGroup(String group, String topic, Start otherwise) {
+        return joinGroup(group, topic, otherwise, TallyClient::log);
+    }
+
+    /** @param onWarning as for {@link #savedPositions(String, Consumer)} */
+    public GroupSubscriber joinGroup(String group, String topic, Start otherwise, Consumer<PositionWarning> onWarning) {
+        if (otherwise instanceof Position) {
+            throw new IllegalArgumentException("A position belongs to one partition, so a group cannot start there");
+        }
+        return new GroupSubscriber(this, GroupMembership.begin(this, group, topic, otherwise, onWarning));
+    }
+
+    /**
+     * How far behind the groups of all this member's apps are, Kafka's too. It waits, so do not call it on a client's thread.
+     *
+     * @param usedWithin it finds the groups by reading all that the apps have saved for so long. A group that is in use saves daily at least
+     * @throws ClientException if too few members answer
+     */
+    public List<GroupLag> lags(Duration usedWithin) {
+        if (!mayBlock()) {
+            throw new IllegalStateException("A client's own thread must not wait for it");
+        }
+        return new LagSurvey(this).since(System.currentTimeMillis() - usedWithin.toMillis());
     }
 
     AppId app() {

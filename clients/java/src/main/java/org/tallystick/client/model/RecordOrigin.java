@@ -12,11 +12,14 @@ public record RecordOrigin(int partitionId, PublisherId publisher, long sequence
     }
 
     @Override
-public byte[] encode() {
-return new ByteWriter(Integer.BYTES + publisher.sizeBytes() + Long.BYTES).put(this).array();
-}
+    public byte[] encode() {
+        return new ByteWriter(Integer.BYTES + publisher.sizeBytes() + Long.BYTES)
+                .put(this)
+                .array();
+    }
 
-@Override public void write(ByteWriter out) {
+    @Override
+    public void write(ByteWriter out) {
         out.u32(partitionId).put(publisher).i64(sequence);
     }
 }

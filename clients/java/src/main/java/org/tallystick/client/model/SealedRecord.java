@@ -1,11 +1,9 @@
 package org.tallystick.client.model;
 
-import org.tallystick.ledger.crypto.NativeProvider;
-import java.security.Provider;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidAlgorithmParameterException;
-import java.util.Arrays;
+import java.security.Provider;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -13,6 +11,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.NativeProvider;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.TopicKeyId;
 
@@ -28,7 +27,7 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, Byt
     public static final int KEY_BYTES = 32;
     private static final int HEADER_BYTES = 1 + TopicKeyId.BYTES + SALT_BYTES + Digest.BYTES;
     private static final String AES_GCM = "AES/GCM/NoPadding";
-private static final int TAG_BYTES = 16;
+    private static final int TAG_BYTES = 16;
     public static final int OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES;
 
     /** In the place where a plain record names its {@link Compression}. */
@@ -38,33 +37,33 @@ private static final int TAG_BYTES = 16;
     private static final GCMParameterSpec NONCE = new GCMParameterSpec(8 * TAG_BYTES, new byte[12]);
 
     /** Tink's own interface draws the nonce, and a resend must have the same bytes (P4). */
-private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(SealedRecord::newCipher);
+    private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(SealedRecord::newCipher);
 
-/** The JDK's needs large tables to expand a key, which are cold when a message comes. See journal/cheaper-sealing.md. */
-private static Cipher newCipher() {
-Provider fast = NativeProvider.ifInUse();
-try {
-return fast == null ? Cipher.getInstance(AES_GCM) : Cipher.getInstance(AES_GCM, fast);
-} catch (GeneralSecurityException e) {
-throw new IllegalStateException("Every Java runtime has AES-GCM", e);
-}
-}
+    /** The JDK's needs large tables to expand a key, which are cold when a message comes. See journal/cheaper-sealing.md. */
+    private static Cipher newCipher() {
+        Provider fast = NativeProvider.ifInUse();
+        try {
+            return fast == null ? Cipher.getInstance(AES_GCM) : Cipher.getInstance(AES_GCM, fast);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Every Java runtime has AES-GCM", e);
+        }
+    }
 
-private static Cipher cipherFor(int mode, byte[] messageKey, RecordOrigin origin) throws GeneralSecurityException {
-var key = new SecretKeySpec(messageKey, "AES");
-Cipher cipher = CIPHER.get();
-try {
-cipher.init(mode, key, NONCE);
-} catch (InvalidAlgorithmParameterException repeated) {
-// A cipher refuses to encrypt under the key and nonce that it used last, as it must for a resend.
-cipher = newCipher();
-cipher.init(mode, key, NONCE);
-}
-cipher.updateAAD(origin.encode());
-return cipher;
-}
+    private static Cipher cipherFor(int mode, byte[] messageKey, RecordOrigin origin) throws GeneralSecurityException {
+        var key = new SecretKeySpec(messageKey, "AES");
+        Cipher cipher = CIPHER.get();
+        try {
+            cipher.init(mode, key, NONCE);
+        } catch (InvalidAlgorithmParameterException repeated) {
+            // A cipher refuses to encrypt under the key and nonce that it used last, as it must for a resend.
+            cipher = newCipher();
+            cipher.init(mode, key, NONCE);
+        }
+        cipher.updateAAD(origin.encode());
+        return cipher;
+    }
 
-/** @param messageKey one that is never used for another text or origin */
+    /** @param messageKey one that is never used for another text or origin */
     public static byte[] seal(TopicKeyId keyId, byte[] salt, byte[] messageKey, RecordOrigin origin, byte[] plain) {
         byte[] record = new ByteWriter(plain.length + OVERHEAD_BYTES)
                 .u8(MARK)

@@ -45,13 +45,13 @@ public record Digest(long a, long b, long c, long d) implements Encodable, Compa
     }
 
     @Override
-public byte[] encode() {
-byte[] bytes = new byte[BYTES];
-copyTo(bytes, 0);
-return bytes;
-}
+    public byte[] encode() {
+        byte[] bytes = new byte[BYTES];
+        copyTo(bytes, 0);
+        return bytes;
+    }
 
-// Written out, because a record's own are slow until the last compiler has reached every caller.
+    // Written out, because a record's own are slow until the last compiler has reached every caller.
     @Override
     public boolean equals(@Nullable Object other) {
         return this == other || (other instanceof Digest that && hasWords(that.a, that.b, that.c, that.d));

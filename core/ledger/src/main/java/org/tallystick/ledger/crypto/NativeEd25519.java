@@ -32,7 +32,7 @@ final class NativeEd25519 {
             // Without its own key factory the provider would convert the key again for every signature.
             System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
             // Not the shared instance, which lacks that factory if the application has used it before.
-var provider = new AmazonCorrettoCryptoProvider();
+            var provider = new AmazonCorrettoCryptoProvider();
             if (provider.getLoadingError() != null) {
                 return null;
             }

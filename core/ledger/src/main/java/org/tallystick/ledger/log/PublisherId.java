@@ -194,11 +194,12 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     }
 
     @Override
-public byte[] encode() {
-return encoded.clone();
-}
+    public byte[] encode() {
+        return encoded.clone();
+    }
 
-@Override public boolean equals(@Nullable Object other) {
+    @Override
+    public boolean equals(@Nullable Object other) {
         return this == other
                 || (other instanceof PublisherId that
                         && fingerprint == that.fingerprint

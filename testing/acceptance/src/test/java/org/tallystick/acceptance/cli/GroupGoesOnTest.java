@@ -82,6 +82,29 @@ class GroupGoesOnTest {
                 .containsExactly("away");
     }
 
+    @Test
+    void readersThatShareATopicPrintEachMessageOnceAndLeaveNoLag() {
+        rig.tally("topic create shared --partitions 4").succeeded();
+        String subscribe = "subscribe shared --group sharers --share";
+        rig.tally(subscribe + " --max 0").succeeded();
+        for (int partition = 0; partition < 4; partition++) {
+            rig.shell("echo m" + partition + " | tally publish shared --partition " + partition)
+                    .succeeded();
+        }
+        assertThat(rig.tally("lag").succeeded().out()).containsPattern("sharers +shared +4 +4");
+
+        List<String> printed = rig.shell(
+                        "tally " + subscribe + " --idle 3 & tally " + subscribe + " --idle 3 && wait $!")
+                .succeeded()
+                .lines();
+
+        assertThat(printed).containsExactlyInAnyOrder("m0", "m1", "m2", "m3");
+        assertThat(rig.tally("lag --group sharers").succeeded().lines())
+                .hasSize(5)
+                .filteredOn(line -> line.matches(".* 1 +1 +0"))
+                .hasSize(4);
+    }
+
     /** They would otherwise expire while the topic is quiet. */
     @Test
     void aRunThatPrintsNothingSavesThePositionsAgain() {

@@ -1,10 +1,6 @@
 package org.tallystick.client.engine.keys;
 
-import com.google.crypto.tink.prf.Prf;
-import com.google.crypto.tink.subtle.PrfHmacJce;
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
-import javax.crypto.spec.SecretKeySpec;
 import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
@@ -44,6 +40,5 @@ final class TopicKey implements RecordSealer {
     /** The origin counts, or a record with a copied salt could get a reader to disclose the key of the original. */
     byte[] messageKey(RecordOrigin origin, byte[] salt) {
         return messageKeys.hash(origin.encode(), salt);
-}
-
+    }
 }

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.keys;
 
-import com.google.crypto.tink.prf.Prf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -34,9 +34,9 @@ import org.tallystick.ledger.wire.ToClient;
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
 public final class TrustedRoster {
     private static final int HOSTS_PER_TOPIC = 64;
-private static final int MAX_HOSTS_FOUND = 8192;
+    private static final int MAX_HOSTS_FOUND = 8192;
 
-public final MemberSet members;
+    public final MemberSet members;
     public final RetiredKeys retiredKeys = new RetiredKeys(this);
 
     private final ProofCache proofs;
@@ -110,11 +110,11 @@ public final MemberSet members;
     public void learnHosts(TopicLayout topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
         int places = Math.min(MAX_HOSTS_FOUND, HOSTS_PER_TOPIC * Integer.highestOneBit(topicsByFirstPartition.size()));
-if (places > hostsFound.length) {
-hostsFound = new long[places];
-} else {
-Arrays.fill(hostsFound, 0);
-}
+        if (places > hostsFound.length) {
+            hostsFound = new long[places];
+        } else {
+            Arrays.fill(hostsFound, 0);
+        }
     }
 
     /** The same for a topic of a log that {@link GovernanceLog#isUnconfirmed}. It never hides a confirmed one. */

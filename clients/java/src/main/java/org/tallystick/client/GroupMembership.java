@@ -1,0 +1,350 @@
+package org.tallystick.client;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.PositionWarning;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Topic;
+
+/**
+ * Keeps one subscriber in its group, on a thread of its own. There is no coordinator: each subscriber renews its entry in the {@link
+ * GroupAssignment} by compare-and-set, and its {@link PartitionLeases} with that.
+ *
+ * <p>No two read one partition at once, because an entry is dropped only once it has been seen unchanged for longer than its leases last.
+ * Nor can a former holder's save undo its successor's. A save checks the leases after it has read the positions, and replaces only
+ * what it has read. The successor writes the positions before it reads them, so such a save either came first or fails.
+ */
+final class GroupMembership {
+    private static final System.Logger LOG = System.getLogger(GroupSubscriber.class.getName());
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private static final Duration SILENCE = PartitionLeases.LENGTH.plusSeconds(2);
+    private static final Duration BEAT = Duration.ofSeconds(2);
+
+    /** The pause between two writes, for each other subscriber. It leaves them the time to read a register and write it. */
+    private static final Duration TURN = Duration.ofMillis(250);
+
+    /** An application that has not polled for so long is stuck, and leaves the group until it does. It is Kafka's default too. */
+    private static final Duration MAX_POLL_GAP = Duration.ofMinutes(5);
+
+    /** These come of an outage, or of another subscriber's write. */
+    private static final Set<Failure> PASSING = Set.of(
+            Failure.UNAVAILABLE,
+            Failure.TIMED_OUT,
+            Failure.OUTCOME_UNKNOWN,
+            Failure.SEQUENCE_CONFLICT,
+            Failure.SEQUENCE_GAP,
+            Failure.RECEIPT_EXPIRED,
+            Failure.FENCED);
+
+    final PartitionLeases leases = new PartitionLeases();
+    final CompletableFuture<Void> started = new CompletableFuture<>();
+
+    private final long id = RANDOM.nextLong();
+    private final TallyClient client;
+    private final String group;
+    private final String topic;
+    private final Start otherwise;
+    private final Register register;
+    private final SavedPositions positions;
+    private final Thread thread;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final Runnable stop;
+
+    private volatile long polledAtNanos = System.nanoTime();
+    private volatile boolean hasStarts;
+    private volatile boolean isLeaving;
+    private volatile boolean isSettled;
+
+    private volatile @Nullable ClientException failure;
+
+    // The rest belongs to the thread.
+    private final Map<GroupAssignment.Entry, Long> firstSeenAtNanos = new HashMap<>();
+
+    /** Entries whose subscribers may have died: they have not been seen to change, or not lately. */
+    private final Set<GroupAssignment.Entry> unheard = new HashSet<>();
+
+    private long lookedAtNanos = System.nanoTime();
+    private long beatAtNanos = System.nanoTime();
+    private long saveAtNanos = System.nanoTime();
+    private long beats;
+    private int others;
+
+    private GroupMembership(
+            TallyClient client, String group, String topic, Start otherwise, Consumer<PositionWarning> onWarning) {
+        this.client = client;
+        this.group = group;
+        this.topic = topic;
+        this.otherwise = otherwise;
+        register = new Register(client, "subscribers/" + topic + "/" + group, Register.Kind.BRIEF_AND_APP_WIDE);
+        positions = new SavedPositions(client, group, onWarning, this::requireLeases);
+        thread = new Thread(this::run, "tallystick-group");
+        thread.setDaemon(true);
+        stop = thread::interrupt;
+    }
+
+    static GroupMembership begin(
+            TallyClient client, String group, String topic, Start otherwise, Consumer<PositionWarning> onWarning) {
+        var membership = new GroupMembership(client, group, topic, otherwise, onWarning);
+        membership.thread.start();
+        client.whenClosed(membership.stop);
+        return membership;
+    }
+
+    /** @throws ClientException if it has ended */
+    void onPoll() {
+        polledAtNanos = System.nanoTime();
+        ClientException known = failure;
+        if (known != null) {
+            throw known;
+        }
+    }
+
+    CompletableFuture<Void> save(Collection<Position> reached) {
+        CompletableFuture<Void> saved = leases.save(reached);
+        LockSupport.unpark(thread);
+        return saved;
+    }
+
+    /** Whether it has its share, and all the others have lately been seen to renew theirs. */
+    boolean isSettled() {
+        return isSettled && leases.areValid();
+    }
+
+    /** Saves what waits, and then gives the partitions back. It gives up after a while. */
+    CompletableFuture<Void> leave() {
+        isLeaving = true;
+        LockSupport.unpark(thread);
+        ended.copy()
+                .completeOnTimeout(null, CloseWait.CLOSE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenRun(stop);
+        return ended;
+    }
+
+    private void run() {
+        ClientException why = ClientException.closed();
+        try {
+            while (!isLeaving || leases.nextSave() != null) {
+                step();
+            }
+            while (beats > 0 && !succeeds(this::withdraw)) {
+                TimeUnit.NANOSECONDS.sleep(pauseNanos(1));
+            }
+        } catch (InterruptedException e) {
+            // The client has closed, or leaving takes too long. The others will notice the silence.
+        } catch (ClientException e) {
+            why = e;
+        } catch (RuntimeException e) {
+            LOG.log(System.Logger.Level.ERROR, "A subscriber has left the group '" + group + "'.", e);
+            why = new ClientException(
+                    e instanceof MalformedException ? Failure.BAD_DATA : Failure.CLOSED,
+                    "This subscriber has left the group '" + group + "': " + e.getMessage());
+        } finally {
+            failure = why;
+            started.completeExceptionally(why);
+            leases.loseAll(why);
+            positions.close();
+            register.close();
+            client.forget(stop);
+            ended.complete(null);
+        }
+    }
+
+    private void step() throws InterruptedException {
+        if (System.nanoTime() - beatAtNanos >= 0) {
+            boolean isStuck = System.nanoTime() - polledAtNanos > MAX_POLL_GAP.toNanos();
+            beatAtNanos = System.nanoTime() + BEAT.toNanos();
+            if (!succeeds(isStuck ? this::withdraw : this::beat)) {
+                beatAtNanos = System.nanoTime() + pauseNanos(1);
+            }
+        }
+        PartitionLeases.Save due = System.nanoTime() - saveAtNanos >= 0 ? leases.nextSave() : null;
+        if (due != null) {
+            boolean isSaved = succeeds(() -> write(due));
+            saveAtNanos = System.nanoTime() + pauseNanos(isSaved ? others : Math.max(1, others));
+        } else if (!isLeaving || leases.nextSave() != null) {
+            rest();
+        }
+    }
+
+    private void rest() throws InterruptedException {
+        long nowNanos = System.nanoTime();
+        LockSupport.parkNanos(
+                saveAtNanos - nowNanos > 0
+                        ? Math.min(saveAtNanos - nowNanos, beatAtNanos - nowNanos)
+                        : beatAtNanos - nowNanos);
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+    }
+
+    /** At random, so that two who have collided do not again. */
+    private static long pauseNanos(int turns) {
+        return (long) (turns * TURN.toNanos() * (0.5 + RANDOM.nextDouble()));
+    }
+
+    private interface Attempt {
+        void run() throws InterruptedException, ExecutionException;
+    }
+
+    /** False after a failure that may pass. Any other is thrown. */
+    private boolean succeeds(Attempt attempt) throws InterruptedException {
+        try {
+            attempt.run();
+            return true;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof ClientException cause
+                    && PASSING.contains(cause.failure())
+                    && !cause.isDueTo(Failure.OVER_QUOTA)
+                    && !cause.isDueTo(Failure.NOT_AUTHENTIC)) {
+                LOG.log(System.Logger.Level.DEBUG, "The group '" + group + "' will try again.", cause);
+                return false;
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        }
+    }
+
+    private void beat() throws InterruptedException, ExecutionException {
+        Topic found = client.topic(topic).get();
+        if (!hasStarts) {
+            // This saves a start for every partition at once, so one that waits for its first holder skips nothing.
+            try (Subscriber probe = client.newSubscriber()) {
+                probe.pauseAll();
+                positions.resume(probe, found, otherwise).get();
+            }
+            hasStarts = true;
+            // Not on this thread, which the application must not hold up.
+            started.completeAsync(() -> null);
+        }
+        Register.Version version = look();
+        GroupAssignment before = withoutTheSilent(GroupAssignment.decode(version.value()));
+        if (!before.hasRoomFor(id)) {
+            throw new ClientException(
+                    Failure.OVER_QUOTA,
+                    "The group '" + group + "' has " + GroupAssignment.MAX_SUBSCRIBERS + " subscribers of " + topic
+                            + " already. For more, use Kafka's consumers through the gateway.");
+        }
+        BitSet listed = before.partitionsOf(id);
+        if (leases.held().stream().anyMatch(index -> !listed.get(index))) {
+            leases.loseAll(dropped());
+        }
+        BitSet kept = leases.held();
+        GroupAssignment after = before.renewedBy(id, ++beats, kept, found.partitionCount());
+        long beganAtNanos = System.nanoTime();
+        long beganAtMillis = System.currentTimeMillis();
+        register.replace(version, after.encode()).get();
+        leases.renew(beganAtNanos, beganAtMillis, after.shareOf(id));
+        others = after.entries().size() - 1;
+        takeUp(after.partitionsOf(id).stream().filter(index -> !kept.get(index)).toArray());
+        boolean hasItsShare = after.partitionsOf(id).cardinality() == after.shareOf(id);
+        isSettled = hasItsShare && unheard.isEmpty();
+        if (!hasItsShare) {
+            beatAtNanos = System.nanoTime() + Math.min(BEAT.toNanos(), pauseNanos(Math.max(1, others)));
+        }
+    }
+
+    /** Another subscriber's write has fenced the register's publisher, so each write takes a new one. */
+    private Register.Version look() throws InterruptedException, ExecutionException {
+        register.close();
+        return register.latest().get();
+    }
+
+    /** An outage silences everyone, so the time counts anew after one. */
+    private GroupAssignment withoutTheSilent(GroupAssignment found) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lookedAtNanos > PartitionLeases.LENGTH.toNanos()) {
+            firstSeenAtNanos.clear();
+        }
+        lookedAtNanos = nowNanos;
+        Set<Long> known = firstSeenAtNanos.keySet().stream()
+                .map(GroupAssignment.Entry::subscriber)
+                .collect(Collectors.toSet());
+        List<GroupAssignment.Entry> theirs =
+                found.without(entry -> entry.subscriber() == id).entries();
+        firstSeenAtNanos.keySet().retainAll(theirs);
+        var silent = new HashSet<GroupAssignment.Entry>();
+        for (GroupAssignment.Entry entry : theirs) {
+            long silenceNanos = nowNanos - firstSeenAtNanos.computeIfAbsent(entry, any -> nowNanos);
+            if (silenceNanos > SILENCE.toNanos()) {
+                silent.add(entry);
+            } else if (!known.contains(entry.subscriber()) || silenceNanos > 2 * BEAT.toNanos()) {
+                unheard.add(entry);
+            }
+        }
+        unheard.retainAll(theirs);
+        unheard.removeAll(silent);
+        return found.without(silent::contains);
+    }
+
+    private void takeUp(int[] gained) throws InterruptedException, ExecutionException {
+        if (gained.length == 0) {
+            return;
+        }
+        savePositions(List.of());
+        Map<TopicPartition, Bookmarks.Bookmark> saved = positions.load().get().byPartition();
+        for (int index : gained) {
+            var partition = new TopicPartition(topic, index);
+            Bookmarks.Bookmark bookmark = saved.get(partition);
+            // Only a partition that was added after the group began has none.
+            leases.add(partition, bookmark == null ? Start.beginning() : bookmark.startIn(partition));
+        }
+    }
+
+    private void write(PartitionLeases.Save due) throws InterruptedException, ExecutionException {
+        savePositions(due.positions());
+        leases.onSaved(due);
+    }
+
+    private void savePositions(List<Position> reached) throws InterruptedException, ExecutionException {
+        if (others > 0) {
+            // One of them has probably written since, so it reads first.
+            positions.close();
+        }
+        positions.save(reached).get();
+    }
+
+    /** The group's starts are saved before it has any. They undo nothing, since they count only where there is no position. */
+    private void requireLeases() {
+        if (hasStarts && !leases.areValid()) {
+            throw new ClientException(
+                    Failure.UNAVAILABLE, "This subscriber has not been able to renew its partitions.");
+        }
+    }
+
+    private void withdraw() throws InterruptedException, ExecutionException {
+        leases.loseAll(dropped());
+        Register.Version version = look();
+        GroupAssignment before = GroupAssignment.decode(version.value());
+        GroupAssignment after = before.without(entry -> entry.subscriber() == id);
+        if (!after.equals(before)) {
+            register.replace(version, after.encode()).get();
+        }
+    }
+
+    private ClientException dropped() {
+        return new ClientException(
+                Failure.FENCED,
+                "This subscriber was silent for too long, so the group '" + group
+                        + "' has given its partitions to others. They read again what it had not saved.");
+    }
+}

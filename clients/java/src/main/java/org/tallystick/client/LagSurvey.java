@@ -1,0 +1,166 @@
+package org.tallystick.client;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.GroupLag;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
+
+/**
+ * Finds the groups of all of a member's apps, and how far behind each is. Nothing lists them, so it takes their names from the recent
+ * writes to the member's registers. Their positions are then read as the groups themselves would, from a quorum.
+ */
+final class LagSurvey {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private record Name(String app, String name) {
+        static final Comparator<Name> ORDER = Comparator.comparing(Name::app).thenComparing(Name::name);
+    }
+
+    private final TallyClient client;
+    private final Map<String, AppId> apps = new HashMap<>();
+    private final Map<Name, CompletableFuture<GroupTable>> tablesByRegister = new HashMap<>();
+    private final Map<TopicPartition, CompletableFuture<OptionalLong>> ends = new HashMap<>();
+
+    LagSurvey(TallyClient client) {
+        this.client = client;
+    }
+
+    /** By app, group, topic and partition. */
+    List<GroupLag> since(long timeMillis) {
+        try {
+            var positions = new TreeMap<Name, CompletableFuture<Bookmarks>>(Name.ORDER);
+            for (Name register : registersWrittenSince(timeMillis)) {
+                groupsIn(register)
+                        .forEach(group -> positions.computeIfAbsent(new Name(register.app, group), this::positionsOf));
+            }
+            // An end that was asked for before the position could lie below it.
+            positions.values().forEach(CompletableFuture::join);
+            positions
+                    .values()
+                    .forEach(saved -> saved.join().byPartition().keySet().forEach(this::endOf));
+            return positions.entrySet().stream()
+                    .flatMap(group -> lagsOf(group.getKey(), group.getValue().join()))
+                    .toList();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof ClientException cause ? cause : e;
+        }
+    }
+
+    private Set<Name> registersWrittenSince(long timeMillis) {
+        String topic = Register.topicOf(client.roster().memberName(client.app().member()));
+        int partitions = client.topic(topic)
+                .thenApply(Topic::partitionCount)
+                .exceptionallyCompose(error -> Register.isMissing(error)
+                        ? CompletableFuture.completedFuture(0)
+                        : CompletableFuture.failedFuture(error))
+                .join();
+        var found = new HashSet<Name>();
+        for (int index = 0; index < partitions; index++) {
+            scan(new TopicPartition(topic, index), timeMillis, write -> {
+                byte[] key = write.key();
+                if (key != null && write.publisher().isAppWide()) {
+                    apps.put(write.publisherApp(), write.publisher().app());
+                    found.add(new Name(write.publisherApp(), new String(key, StandardCharsets.UTF_8)));
+                }
+            });
+        }
+        return found;
+    }
+
+    private void scan(TopicPartition partition, long timeMillis, Consumer<Message> onWrite) {
+        long next = client.offsetAt(partition, Math.max(0, timeMillis)).join();
+        LogSpan span = client.spanOfOffsets(partition).join();
+        if (span.possiblyStale()) {
+            throw unavailable();
+        }
+        if (next >= span.end().nextOffset()) {
+            return;
+        }
+        try (Subscriber subscriber = client.newSubscriber()) {
+            subscriber.seek(partition, Start.offset(next)).join();
+            while (next < span.end().nextOffset()) {
+                try {
+                    List<Message> writes = subscriber.poll(PATIENCE);
+                    if (writes.isEmpty()) {
+                        throw unavailable();
+                    }
+                    writes.forEach(onWrite);
+                    next = writes.get(writes.size() - 1).offset() + 1;
+                } catch (ClientException e) {
+                    next = e.gap().orElseThrow(() -> e).toOffset();
+                }
+            }
+        }
+    }
+
+    private static ClientException unavailable() {
+        return new ClientException(
+                Failure.UNAVAILABLE,
+                "Too few members answered to find all groups. Check their status, then try again.");
+    }
+
+    private Set<String> groupsIn(Name register) {
+        if (register.name.startsWith(FirstLevelPositions.READER_PREFIX)) {
+            return Set.of(register.name.substring(FirstLevelPositions.READER_PREFIX.length()));
+        }
+        boolean isKafkas = IntStream.range(0, GroupTable.COUNT)
+                .anyMatch(index -> register.name.equals(FirstLevelPositions.TABLE_PREFIX + index));
+        return isKafkas ? tableOf(register.app, register.name).join().groups() : Set.of();
+    }
+
+    private CompletableFuture<Bookmarks> positionsOf(Name group) {
+        return tableOf(group.app, FirstLevelPositions.TABLE_PREFIX + GroupTable.indexOf(group.name))
+                .thenCombine(
+                        tableOf(group.app, FirstLevelPositions.READER_PREFIX + group.name),
+                        (committed, saved) -> new GroupPositions(group.name, committed, saved).bookmarks());
+    }
+
+    private CompletableFuture<GroupTable> tableOf(String app, String register) {
+        return tablesByRegister.computeIfAbsent(
+                new Name(app, register),
+                any -> PositionStore.positionsOf(client, Objects.requireNonNull(apps.get(app)), register));
+    }
+
+    private CompletableFuture<OptionalLong> endOf(TopicPartition partition) {
+        return ends.computeIfAbsent(
+                partition,
+                any -> client.spanOfOffsets(partition)
+                        .handle((span, error) -> error != null || span.possiblyStale()
+                                ? OptionalLong.empty()
+                                : OptionalLong.of(span.end().nextOffset())));
+    }
+
+    private Stream<GroupLag> lagsOf(Name group, Bookmarks saved) {
+        return saved.byPartition().entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(
+                        Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition)))
+                .map(at -> new GroupLag(
+                        group.app,
+                        group.name,
+                        at.getKey(),
+                        at.getValue().nextOffset(),
+                        endOf(at.getKey()).join()));
+    }
+}

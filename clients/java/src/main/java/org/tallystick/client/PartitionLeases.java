@@ -1,0 +1,158 @@
+package org.tallystick.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+
+/**
+ * The partitions that one subscriber of a group may read and save, and for how long. It lies between the thread that polls and that of the
+ * {@link GroupMembership}. Thread-safe.
+ */
+final class PartitionLeases {
+    /** From before the write that renews them. The others wait longer, from when they first see that write. */
+    static final Duration LENGTH = Duration.ofSeconds(8);
+
+    /** One spell for which a partition is held. Messages from an earlier one are not handed over. */
+    static final class Lease {
+        final Start start;
+
+        /** Whether reading has ended. The partition is given back once its last position is saved. */
+        private boolean isEnded;
+
+        Lease(Start start) {
+            this.start = start;
+        }
+    }
+
+    /** Positions that wait to be written. */
+    record Save(List<Position> positions, CompletableFuture<Void> done) {}
+
+    private final NavigableMap<TopicPartition, Lease> leases =
+            new TreeMap<>(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition));
+    private final Map<TopicPartition, Position> unsaved = new HashMap<>();
+    private CompletableFuture<Void> whenSaved = new CompletableFuture<>();
+
+    /** The one that is being tried. */
+    private @Nullable Save saving;
+
+    private int share;
+    private boolean isRenewed;
+    private long renewedAtNanos;
+    private long renewedAtMillis;
+
+    /** The monotonic clock stands still while the machine is suspended, and the wall clock can be set back. So both must agree. */
+    synchronized boolean areValid() {
+        return isRenewed
+                && System.nanoTime() - renewedAtNanos < LENGTH.toNanos()
+                && System.currentTimeMillis() - renewedAtMillis < LENGTH.toMillis();
+    }
+
+    synchronized void renew(long beganAtNanos, long beganAtMillis, int fairShare) {
+        isRenewed = true;
+        renewedAtNanos = beganAtNanos;
+        renewedAtMillis = beganAtMillis;
+        share = fairShare;
+    }
+
+    synchronized void add(TopicPartition partition, Start start) {
+        leases.put(partition, new Lease(start));
+    }
+
+    /** Ends those beyond the share, and returns the rest. Call it only when the application has dealt with all that it was given. */
+    synchronized Map<TopicPartition, Lease> toRead() {
+        var open = new HashMap<TopicPartition, Lease>();
+        leases.forEach((partition, lease) -> {
+            lease.isEnded |= open.size() >= share;
+            if (!lease.isEnded) {
+                open.put(partition, lease);
+            }
+        });
+        return open;
+    }
+
+    /** True if these very leases are valid now. */
+    synchronized boolean cover(Map<TopicPartition, Lease> read) {
+        return areValid() && leases.entrySet().containsAll(read.entrySet());
+    }
+
+    synchronized boolean areJust(Set<TopicPartition> partitions) {
+        return leases.keySet().equals(partitions);
+    }
+
+    /** Gives back those that have ended and are saved, and returns the indexes of the rest. */
+    synchronized BitSet held() {
+        leases.entrySet().removeIf(held -> held.getValue().isEnded && !isUnsaved(held.getKey()));
+        var indexes = new BitSet();
+        leases.keySet().forEach(partition -> indexes.set(partition.partition()));
+        return indexes;
+    }
+
+    private boolean isUnsaved(TopicPartition partition) {
+        return unsaved.containsKey(partition)
+                || (saving != null
+                        && saving.positions.stream()
+                                .anyMatch(at -> at.topicPartition().equals(partition)));
+    }
+
+    synchronized CompletableFuture<Void> save(Collection<Position> positions) {
+        for (Position position : positions) {
+            if (!leases.containsKey(position.topicPartition())) {
+                return CompletableFuture.failedFuture(new ClientException(
+                        Failure.FENCED,
+                        "This subscriber does not hold " + position.topicPartition()
+                                + " now, so nothing was saved. Whoever does reads those messages again."));
+            }
+        }
+        positions.forEach(position -> unsaved.put(position.topicPartition(), position));
+        return positions.isEmpty() ? CompletableFuture.completedFuture(null) : whenSaved.copy();
+    }
+
+    /** The same one again until it is done. Null if nothing waits. */
+    synchronized @Nullable Save nextSave() {
+        if (saving == null && !unsaved.isEmpty()) {
+            saving = new Save(List.copyOf(unsaved.values()), whenSaved);
+            unsaved.clear();
+            whenSaved = new CompletableFuture<>();
+        }
+        return saving;
+    }
+
+    void onSaved(Save written) {
+        synchronized (this) {
+            saving = null;
+        }
+        written.done.completeAsync(() -> null);
+    }
+
+    /** Fails all that waits to be saved. */
+    void loseAll(ClientException why) {
+        var waiting = new ArrayList<CompletableFuture<Void>>();
+        synchronized (this) {
+            waiting.add(whenSaved);
+            if (saving != null) {
+                waiting.add(saving.done);
+            }
+            whenSaved = new CompletableFuture<>();
+            saving = null;
+            unsaved.clear();
+            leases.clear();
+            isRenewed = false;
+        }
+        waiting.forEach(save -> save.completeExceptionally(why));
+    }
+}

@@ -1,0 +1,215 @@
+package org.tallystick.acceptance.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.GroupPositions;
+import org.tallystick.client.GroupSubscriber;
+import org.tallystick.client.GroupTable;
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.GroupLag;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.faults.NodeInThisJvm;
+import org.tallystick.node.local.LocalExchange;
+
+/** Subscribers share a topic on four honest members. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+class GroupSubscriberTest {
+    private static final int PARTITIONS = 6;
+
+    private LocalExchange exchange;
+    private TallyClient owner;
+    private Publisher publisher;
+
+    /** One process of the app. */
+    private final class Reader implements AutoCloseable {
+        final TallyClient client;
+        final GroupSubscriber subscriber;
+        final List<Message> got = new ArrayList<>();
+
+        Reader(String topic) {
+            client = TallyClient.connect(exchange.folder().issue(0, "billing"), ClientOptions.DEFAULT);
+            subscriber = client.joinGroup("desk", topic, Start.end());
+        }
+
+        void pollAndSave() {
+            List<Message> messages = subscriber.poll(Duration.ofMillis(10));
+            got.addAll(messages);
+            subscriber.save(messages.stream().map(Message::positionAfter).toList());
+        }
+
+        int partitionCount() {
+            return subscriber.partitions().size();
+        }
+
+        @Override
+        public void close() {
+            subscriber.close();
+            client.close();
+        }
+    }
+
+    @BeforeAll
+    void start(@TempDir Path folder) {
+        exchange = LocalExchange.start(folder.resolve("exchange"), 4, NodeInThisJvm::new);
+        owner = TallyClient.connect(exchange.folder().issue(0, "sales"), ClientOptions.DEFAULT);
+        publisher = owner.newPublisher(PublisherOptions.DEFAULT);
+    }
+
+    @AfterAll
+    void stop() {
+        owner.close();
+        exchange.close();
+    }
+
+    @Test
+    void whileSubscribersJoinAndLeaveEachMessageIsReadOnce() {
+        owner.createTopic("orders", PARTITIONS).join();
+        var sent = new ArrayList<String>();
+        Runnable publish = () -> publish("orders", sent);
+        try (var first = new Reader("orders");
+                var second = new Reader("orders")) {
+            first.subscriber.whenStarted().join();
+            pollUntil(() -> first.partitionCount() == 3 && second.partitionCount() == 3, publish, first, second);
+            try (var third = new Reader("orders")) {
+                pollUntil(() -> third.partitionCount() == 2 && third.got.size() > 20, publish, first, second, third);
+                first.close();
+                pollUntil(() -> second.partitionCount() == 3 && third.partitionCount() == 3, publish, second, third);
+                pollUntil(() -> textsOf(first, second, third).containsAll(sent), () -> {}, second, third);
+
+                assertThat(textsOf(first, second, third)).containsExactlyInAnyOrderElementsOf(sent);
+            }
+        }
+    }
+
+    @Test
+    void oneThatIsCutOffLosesItsPartitionsAndCannotUndoItsSuccessorsSaves() {
+        owner.createTopic("invoices", 1).join();
+        var sent = new ArrayList<String>();
+        try (var cutOff = new Reader("invoices")) {
+            pollUntil(() -> cutOff.partitionCount() == 1, () -> {}, cutOff);
+            publish("invoices", sent);
+            Message unsaved = cutOff.subscriber.poll(Duration.ofSeconds(60)).getFirst();
+            publish("invoices", sent);
+            cutOff.client.disconnect();
+            CompletableFuture<Void> lateSave = cutOff.subscriber.save(List.of(unsaved.positionAfter()));
+
+            try (var successor = new Reader("invoices")) {
+                assertThat(successor.subscriber.isHeldUp().join()).isTrue();
+                pollUntil(() -> successor.got.size() == 2, () -> {}, successor);
+                successor
+                        .subscriber
+                        .save(List.of(successor.got.getLast().positionAfter()))
+                        .join();
+                assertThat(textsOf(successor)).isEqualTo(sent);
+                assertThat(cutOff.subscriber.poll(Duration.ZERO)).isEmpty();
+
+                cutOff.client.reconnect();
+                assertThatThrownBy(lateSave::join).hasMessageContaining("given its partitions to others");
+                assertThat(cutOff.subscriber.poll(Duration.ZERO)).isEmpty();
+                assertThat(successor
+                                .client
+                                .savedPositions("desk")
+                                .load()
+                                .join()
+                                .byPartition()
+                                .get(unsaved.topicPartition())
+                                .nextOffset())
+                        .isEqualTo(2);
+            }
+
+            publish("invoices", sent);
+            pollUntil(() -> !cutOff.got.isEmpty(), () -> {}, cutOff);
+            assertThat(textsOf(cutOff)).containsExactly(sent.getLast());
+        }
+    }
+
+    @Test
+    void aTopicThatDoesNotExistIsReported() {
+        try (var reader = new Reader("nowhere")) {
+            assertThatThrownBy(() -> reader.subscriber.poll(Duration.ofSeconds(60)))
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            error -> assertThat(error.failure()).isEqualTo(Failure.NO_SUCH_TOPIC));
+        }
+    }
+
+    @Test
+    void anyAppOfAMemberSeesTheLagOfItsOtherAppsGroups() {
+        var partition = new TopicPartition("refunds", 0);
+        try (TallyClient app = TallyClient.connect(exchange.folder().issue(1, "refunder"), ClientOptions.DEFAULT);
+                TallyClient operator =
+                        TallyClient.connect(exchange.folder().issue(1, "operator"), ClientOptions.DEFAULT);
+                PositionStore commits = PositionStore.ofKafkaGroups(app, GroupTable.indexOf("kafka"))) {
+            assertThat(operator.lags(Duration.ofHours(1))).isEmpty();
+            app.createTopic("refunds", 1).join();
+            try (Publisher refunds = app.newPublisher(PublisherOptions.DEFAULT)) {
+                IntStream.range(0, 5).forEach(i -> refunds.send(OutgoingMessage.ofText("refunds", "refund " + i)));
+            }
+            app.savedPositions("native")
+                    .save(Map.of(partition, new Bookmarks.Bookmark(4, null, "")))
+                    .join();
+            commits.takeOver(stored -> new GroupPositions("kafka", stored.table(), stored.table())
+                            .afterCommit(Map.of(partition, Optional.of(new Bookmarks.Bookmark(2, null, ""))), 0)
+                            .orElseThrow())
+                    .join();
+
+            assertThat(operator.lags(Duration.ofHours(1)))
+                    .containsExactly(
+                            new GroupLag("refunder", "kafka", partition, 2, OptionalLong.of(5)),
+                            new GroupLag("refunder", "native", partition, 4, OptionalLong.of(5)));
+        }
+    }
+
+    private void publish(String topic, List<String> sent) {
+        sent.add(topic + " " + sent.size());
+        publisher.send(OutgoingMessage.ofText(topic, sent.getLast())).join();
+    }
+
+    private static void pollUntil(BooleanSupplier isDone, Runnable meanwhile, Reader... readers) {
+        while (!isDone.getAsBoolean()) {
+            assertThat(Thread.currentThread().isInterrupted()).as("timed out").isFalse();
+            meanwhile.run();
+            for (Reader reader : readers) {
+                reader.pollAndSave();
+                assertThat(Stream.of(readers).flatMap(each -> each.subscriber.partitions().stream()))
+                        .doesNotHaveDuplicates();
+            }
+        }
+    }
+
+    private static List<String> textsOf(Reader... readers) {
+        return Stream.of(readers)
+                .flatMap(reader -> reader.got.stream())
+                .map(Message::text)
+                .toList();
+    }
+}
