@@ -11,7 +11,7 @@ import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.ChainHead;
@@ -71,8 +71,8 @@ final class TestApp {
                         new CreateTopic(name, partitions).with(Access.OPEN).encode()));
         var catalog = new Catalog(roster);
         try (RawLink link = subscribe(member, Catalog.GOVERNANCE_PARTITION)) {
-            var placed = new ArrayList<Topic>();
-            while (placed.stream().noneMatch(topic -> topic.name().equals(name))) {
+            var placed = new ArrayList<Placement>();
+            while (placed.stream().noneMatch(placement -> placement.topic().equals(name))) {
                 link.await(ToClient.Deliver.class)
                         .range()
                         .batches()
