@@ -113,6 +113,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
+| [groups-without-a-coordinator](groups-without-a-coordinator.md) | Java subscribers divide a topic through one register, and a member finds its groups by their writes. | Holds |
+| [cheaper-sealing](cheaper-sealing.md) | Encrypted topics use a native cipher, and one HMAC engine for each thread. | Holds |
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | **Superseded** by [hedging](hedging.md) |
 | [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Amended by [held-standbys](held-standbys.md) |

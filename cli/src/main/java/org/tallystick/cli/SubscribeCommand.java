@@ -1,6 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.client.GroupSubscriber;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;

@@ -264,7 +264,7 @@ public final class Slice implements Encodable {
 
     /** Moves past a slice without hashing it, and says whether it holds the publisher's sequence number. */
     public static boolean skipAndTest(ByteReader in, PublisherId publisher, long sequence) {
-        boolean isOwn = PublisherId.read(in).equals(publisher);
+        boolean isOwn = PublisherId.read(in).sharesRowWith(publisher);
         in.skip(PLACE_BYTES - Long.BYTES);
         long firstSequence = in.u64();
         Authorship.skip(in);

@@ -41,7 +41,7 @@ import org.tallystick.node.local.LocalExchange;
 
 /** Subscribers share a topic on four honest members. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GroupSubscriberTest {
     private static final int PARTITIONS = 6;
 

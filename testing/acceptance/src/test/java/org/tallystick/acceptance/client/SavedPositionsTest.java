@@ -3,12 +3,14 @@ package org.tallystick.acceptance.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
@@ -85,6 +87,25 @@ class SavedPositionsTest {
 
             assertThat(first.savedPositions(name).load().join().byPartition())
                     .containsEntry(SECOND, new Bookmark(500, null, ""));
+        }
+    }
+
+    /** The write that has taken its number is then not the latest, so the members must search for it. */
+    @Test
+    void aSaveIsFencedAfterTheAppsNewKeysHaveSavedTwice() {
+        try (TallyClient former = TallyClient.connect(profile, ClientOptions.DEFAULT);
+                TallyClient rekeyed =
+                        TallyClient.connect(exchange.folder().issue(0, "billing"), ClientOptions.DEFAULT)) {
+            SavedPositions saved = former.savedPositions("rekeyed");
+            save(saved, FIRST, 1).join();
+            SavedPositions successor = rekeyed.savedPositions("rekeyed");
+            save(successor, FIRST, 2).join();
+            save(successor, FIRST, 3).join();
+
+            assertThat(save(saved, FIRST, 2))
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableOfType(ExecutionException.class)
+                    .withMessageContaining("Another process has taken over");
         }
     }
 
