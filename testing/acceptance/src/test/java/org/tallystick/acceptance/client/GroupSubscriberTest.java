@@ -141,9 +141,9 @@ class GroupSubscriberTest {
                                 .load()
                                 .join()
                                 .byPartition()
-                                .get(unsaved.topicPartition())
-                                .nextOffset())
-                        .isEqualTo(2);
+                                .values())
+                        .extracting(Bookmarks.Bookmark::nextOffset)
+                        .containsExactly(2L);
             }
 
             publish("invoices", sent);

@@ -95,9 +95,14 @@ public final class TopicKeys implements RecordSealer {
     }
 
     private @Nullable TopicKey key(TopicKeyId id) {
-        TopicKey key = keys.get(id);
+        TopicKey key = isLatest(id) ? latest : keys.get(id);
         byte[] seed = key == null ? seeds.get(id.series()) : null;
         return seed == null ? key : TopicKey.fromSeed(seed, id);
+    }
+
+    /** Nearly every record names it, which spares a look-up. */
+    private boolean isLatest(TopicKeyId id) {
+        return latest != null && latest.id.equals(id);
     }
 
     /** Whether that catalog would give the same keys. */
@@ -113,7 +118,8 @@ public final class TopicKeys implements RecordSealer {
 
     /** True if reading more of the governance log could open this record. */
     public boolean lacksKeyOf(SealedRecord record) {
-        return !keys.containsKey(record.keyId())
+        return !isLatest(record.keyId())
+                && !keys.containsKey(record.keyId())
                 && !seeds.containsKey(record.keyId().series());
     }
 

@@ -80,6 +80,11 @@ public final class KeyWatch {
         return isLost;
     }
 
+    /** False if it learns from a log that may be forged. */
+    public boolean isConfirmed() {
+        return !takesUnconfirmed;
+    }
+
     public TopicKeys keys() {
         return keys;
     }

@@ -1,10 +1,8 @@
 package org.tallystick.client.engine.route;
 
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import org.agrona.collections.Int2IntHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -20,19 +18,14 @@ import org.tallystick.ledger.wire.ToClient;
  * <p>Nothing is believed here. The result is a range that the member could have sent itself, and is verified like any other.
  */
 final class DeliveryJoiner implements Network.Receiver {
-    private static final int NOT_HELD = -1;
-
     private final Network.Receiver link;
     private final Scheduler.DeferredTask endOfTurn;
 
     /**
-     * In the order of each one's latest part, with null where an earlier part was. No batch thus moves forward, where it would spend
-     * credit that the member had rightly used for those behind it. The list is made anew, as stores into an old one burden the collector.
+     * By partition, in the order of each one's latest part. No batch thus moves forward, where it would spend credit that
+     * the member had rightly used for those behind it.
      */
-    private List<ToClient.@Nullable Deliver> held = List.of();
-
-    /** By partition, the place in that list. Most links never bring a delivery. */
-    private @Nullable Int2IntHashMap places;
+    private final Map<Integer, CertifiedRange> held = new LinkedHashMap<>(2);
 
     DeliveryJoiner(Scheduler scheduler, Network.Receiver link) {
         this.link = link;
@@ -44,46 +37,27 @@ final class DeliveryJoiner implements Network.Receiver {
     public void onMessage(ToClient message) {
         if (message instanceof ToClient.Deliver deliver
                 && deliver.range().partition() != Catalog.GOVERNANCE_PARTITION) {
-            hold(deliver);
+            hold(deliver.range());
         } else {
             release();
             link.onMessage(message);
         }
     }
 
-    private void hold(ToClient.Deliver delivery) {
-        CertifiedRange next = delivery.range();
-        int place = held.isEmpty() ? NOT_HELD : places().get(next.partition());
-        if (place == NOT_HELD) {
-            append(delivery);
-            return;
-        }
-        CertifiedRange before = Objects.requireNonNull(held.get(place)).range();
-        if (canJoin(before, next)) {
+    private void hold(CertifiedRange next) {
+        endOfTurn.request();
+        CertifiedRange before = held.get(next.partition());
+        if (before != null && canJoin(before, next)) {
             var batches = new ArrayList<Batch>(before.batches());
             batches.addAll(next.batches());
-            held.set(place, null);
-            append(new ToClient.Deliver(new CertifiedRange(batches, next.certificate())));
-        } else {
+            held.remove(next.partition());
+            held.put(next.partition(), new CertifiedRange(batches, next.certificate()));
+            return;
+        }
+        if (before != null) {
             release();
-            append(delivery);
         }
-    }
-
-    private void append(ToClient.Deliver delivery) {
-        if (held.isEmpty()) {
-            held = new ArrayList<>();
-            endOfTurn.request();
-        }
-        places().put(delivery.range().partition(), held.size());
-        held.add(delivery);
-    }
-
-    private Int2IntHashMap places() {
-        if (places == null) {
-            places = new Int2IntHashMap(NOT_HELD);
-        }
-        return places;
+        held.put(next.partition(), next);
     }
 
     /** A range that breaks the chain stays apart, since it may be the evidence of a fork. */
@@ -93,20 +67,9 @@ final class DeliveryJoiner implements Network.Receiver {
     }
 
     private void release() {
-        if (held.isEmpty()) {
-            return;
-        }
-        List<ToClient.@Nullable Deliver> due = held;
-        held = List.of();
-        for (ToClient.Deliver delivery : due) {
-            if (delivery != null) {
-                places().remove(delivery.range().partition());
-            }
-        }
-        for (ToClient.Deliver delivery : due) {
-            if (delivery != null) {
-                link.onMessage(delivery);
-            }
+        if (!held.isEmpty()) {
+            held.values().forEach(range -> link.onMessage(new ToClient.Deliver(range)));
+            held.clear();
         }
     }
 

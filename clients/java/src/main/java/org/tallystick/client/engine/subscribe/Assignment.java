@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.metadata.KeyWatch;
 import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
@@ -24,6 +25,10 @@ final class Assignment {
 
     /** Whether it is set aside until its topic is confirmed, and not for a key. */
     boolean awaitsTopic;
+
+    /** Those of an encrypted topic, once no other can replace them. */
+    @Nullable
+    KeyWatch confirmedKeys;
 
     /** That of the message for which the assignment before it was set aside. */
     long settledOffset = NO_OFFSET;

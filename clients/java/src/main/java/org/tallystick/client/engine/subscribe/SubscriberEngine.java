@@ -630,7 +630,11 @@ public final class SubscriberEngine {
     /** Nothing of an encrypted topic reaches the handler as a message unless it has been opened. */
     private void handOverSealed(Item item, Message message) {
         Assignment assignment = item.assignment;
-        KeyWatch watch = topics.keysOf(assignment.topic);
+        KeyWatch watch = assignment.confirmedKeys;
+        if (watch == null) {
+            watch = topics.keysOf(assignment.topic);
+            assignment.confirmedKeys = watch.isConfirmed() ? watch : null;
+        }
         byte[] plain;
         try {
             SealedRecord record = message.sealedRecord();
