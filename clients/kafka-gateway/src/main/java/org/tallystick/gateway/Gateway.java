@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.groups.GroupCoordinator;
@@ -24,6 +25,7 @@ import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GatewayStanding;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.KafkaListener;
@@ -164,6 +166,16 @@ public final class Gateway implements AutoCloseable {
         }
 
         @Override
+        public GatewayStanding standing() {
+            if (apps.values().stream().anyMatch(shared -> shared.claim().isValid())) {
+                return GatewayStanding.SERVING;
+            }
+            return apps.values().stream().anyMatch(shared -> shared.claim().hasLapsed())
+                    ? GatewayStanding.CUT_OFF
+                    : GatewayStanding.IDLE;
+        }
+
+        @Override
         public RequestHandler open(
                 ClientProfile profile,
                 MemoryShare memory,
@@ -213,7 +225,8 @@ public final class Gateway implements AutoCloseable {
                 app,
                 claim,
                 new ProduceHandler(app, claim, thread, options.producerIdle()),
-                new GroupCoordinator(app, claim, thread));
+                new GroupCoordinator(app, claim, thread),
+                new TopicsOnFirstUse(app));
         String name = app.name();
         meters.addApp(name, () -> holdsClaimOf(name));
         claim.lost().thenAccept(reason -> stopServing(profile, shared, reason));
