@@ -114,7 +114,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 |---|---|---|
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
 | [groups-without-a-coordinator](groups-without-a-coordinator.md) | Java subscribers divide a topic through one register, and a member finds its groups by their writes. | Holds |
-| [cheaper-sealing](cheaper-sealing.md) | Encrypted topics use a native cipher, and one HMAC engine for each thread. | Holds |
+| [cheaper-sealing](cheaper-sealing.md) | What encryption costs a client. A native cipher gained nothing. | Holds |
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | **Superseded** by [hedging](hedging.md) |
 | [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Amended by [held-standbys](held-standbys.md) |
@@ -185,6 +185,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [a-bundle-at-a-time](a-bundle-at-a-time.md) | A round goes through one phase at a time, and a partition is looked at again only where work waits. | Holds |
 | [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) and [one-frame-for-a-wave](one-frame-for-a-wave.md) |
 | [one-frame-for-a-wave](one-frame-for-a-wave.md) | A client gets a wave's proofs in one frame, at once, with each bundle's votes once. | Holds |
+| [paces-on-the-clients-path](paces-on-the-clients-path.md) | Longer gaps between requests and frames cost delay, and save little CPU. | Holds |
 | [watches-for-idle-subscribers](watches-for-idle-subscribers.md) | Standbys tell a subscriber when its partitions grow, instead of being asked. | Holds |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |

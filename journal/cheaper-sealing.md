@@ -1,13 +1,15 @@
 # Cheaper sealing
 
-**Problem.** Encrypted topics added 12 to 14% to the clients' CPU, or 30 µs for a message and its four deliveries, where a tenth is allowed. In a warm loop, sealing or opening 1 KB takes under 2 µs. The rest was cold memory.
+**Problem.** Encrypted topics added 12 to 14% to the clients' CPU, where a tenth is allowed. Encryption was 12.7% of the clients' profile. **It is now about 11%, so the aim is still missed.**
 
-| Change | Why |
-|---|---|
-| One HMAC engine for each thread, keyed anew for each use (`HmacKey`) | Tink keeps one for each key and thread, in a thread-local table with an entry for every key. Keying anew takes 0.4 µs with the hash. Tink's interface also needed the message copied behind its origin. |
-| AES-GCM from the native provider that already makes the signatures | Each message has a key of its own, and the JDK expands a key in Java, with tables and 1.7 KB of garbage. Warm, the two are equally quick: 0.8 to 1.0 µs for 1 KB. Where the provider cannot load, the JDK's is used. |
+| Tried | Result | Kept |
+|---|---|---|
+| One HMAC engine for each thread, keyed anew for each use (`HmacKey`) | Tink keeps one for each key and thread, in a thread-local table with an entry for every key, and its interface needed the message copied behind its origin. Keying anew takes 0.4 µs with the hash. The gain was not measured by itself. | Yes |
+| A subscriber keeps its topic's keys at hand, and tries the latest key first | Those look-ups had been 1.3% of the clients' profile. | Yes |
+| AES-GCM from the native provider that makes the signatures | *Wrong guess:* that the JDK's tables for expanding a key are cold, and so most of the cost. Taking turns every 67 ms within one run, the JDK's cipher had 3.3 parts of the profile and the native one 3.6. Warm, both take 0.8 to 1.0 µs for 1 KB. | No |
 
-The bytes are the same as before. Tink still wraps and derives the keys.
+What is left is a key for each message, derived and expanded once for the publisher and once for each of four subscribers: 7% in AES-GCM and 3% in HMAC. In a warm loop that is about 8 µs, or 7% of what a plain message costs.
+One key for a slice would not help, since a slice holds one message. One key for many messages would, but showing one to a court would then open the others.
 
-**Found on the way.** If an application had already used the provider's shared instance, that lacked the Ed25519 key factory, and the library silently fell back to portable signatures: 203 µs for a check, and 32 µs in place of 9 to sign.
+**Found on the way.** If an application had already used the native provider's shared instance, that lacked the Ed25519 key factory, and the library silently fell back to portable signatures: 203 µs for a check, and 32 µs in place of 9 to sign.
 The library now makes an instance of its own.

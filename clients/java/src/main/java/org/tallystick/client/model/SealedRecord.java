@@ -3,7 +3,6 @@ package org.tallystick.client.model;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidAlgorithmParameterException;
-import java.security.Provider;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -11,7 +10,6 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.NativeProvider;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.TopicKeyId;
 
@@ -26,7 +24,6 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, Byt
     public static final int SALT_BYTES = 24;
     public static final int KEY_BYTES = 32;
     private static final int HEADER_BYTES = 1 + TopicKeyId.BYTES + SALT_BYTES + Digest.BYTES;
-    private static final String AES_GCM = "AES/GCM/NoPadding";
     private static final int TAG_BYTES = 16;
     public static final int OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES;
 
@@ -36,14 +33,12 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, Byt
     /** A key encrypts one text only, because the salt is a keyed hash of that text and its origin. So the nonce can be fixed. */
     private static final GCMParameterSpec NONCE = new GCMParameterSpec(8 * TAG_BYTES, new byte[12]);
 
-    /** Tink's own interface draws the nonce, and a resend must have the same bytes (P4). */
+    /** The JDK's, which is what Tink calls. Tink's own interface draws the nonce, and a resend must have the same bytes (P4). */
     private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(SealedRecord::newCipher);
 
-    /** The JDK's needs large tables to expand a key, which are cold when a message comes. See journal/cheaper-sealing.md. */
     private static Cipher newCipher() {
-        Provider fast = NativeProvider.ifInUse();
         try {
-            return fast == null ? Cipher.getInstance(AES_GCM) : Cipher.getInstance(AES_GCM, fast);
+            return Cipher.getInstance("AES/GCM/NoPadding");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("Every Java runtime has AES-GCM", e);
         }
@@ -55,7 +50,7 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, Byt
         try {
             cipher.init(mode, key, NONCE);
         } catch (InvalidAlgorithmParameterException repeated) {
-            // A cipher refuses to encrypt under the key and nonce that it used last, as it must for a resend.
+            // A cipher refuses to encrypt twice running under one key and nonce, as it must for a resend.
             cipher = newCipher();
             cipher.init(mode, key, NONCE);
         }

@@ -14,10 +14,6 @@ final class Ed25519Choice {
 
     private Ed25519Choice() {}
 
-    static @Nullable NativeEd25519 nativeInUse() {
-        return PORTABLE_USES_LEFT.get() > 0 ? null : NativeEd25519.INSTANCE;
-    }
-
     /** Null if the next signature is the portable one's work. */
     static @Nullable NativeEd25519 nativeForNextUse() {
         return PORTABLE_USES_LEFT.get() > 0 && PORTABLE_USES_LEFT.getAndDecrement() > 0 ? null : NativeEd25519.INSTANCE;

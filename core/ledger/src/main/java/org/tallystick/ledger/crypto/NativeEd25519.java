@@ -21,7 +21,7 @@ final class NativeEd25519 {
     /** Null where the provider cannot load. */
     static final @Nullable NativeEd25519 INSTANCE = load();
 
-    final Provider provider;
+    private final Provider provider;
 
     private NativeEd25519(Provider provider) {
         this.provider = provider;
