@@ -56,3 +56,9 @@ reached through the context it now imports, declares and is given. The cost on t
 One of those seeds failed, before the split as well as after: 33, with two groups, politics and rosters. A follower had refused batches because their leader's account of uncertified bytes was full. The account
 emptied a few milliseconds later, but the follower looked at a refused batch only when its partition changed, and nothing did until the honest leader had been timed out of eight partitions and accused.
 The veto had a release, and nobody noticed it. `UncertifiedBytes` now has those partitions looked at again once there is room. That changed 24 of the 300 fingerprints.
+
+## What the count left out
+
+The limit was later set to 13,000 lines, a sixth above a list of packages and classes that had been made by reading. That list lacked six classes with 969 lines, which hand the core
+a peer's ranges, locks, proposals or nonces, or a summary made from them. The core believes those inputs. `CoreWallTest` now finds their direct callers by itself.
+The limit rose by those lines and a sixth of them, to 14,130. The count still covers only `broker/consensus`. Safety also rests on the ledger's verifier and catalog, and on the journal.

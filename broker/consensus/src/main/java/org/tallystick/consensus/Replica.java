@@ -1,7 +1,6 @@
 package org.tallystick.consensus;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +94,6 @@ import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.Bundle;
@@ -681,27 +679,7 @@ public final class Replica {
     }
 
     public ReplicaStatus status() {
-        long spreadHeight = partitions.spreadHeight();
-        int abstaining = 0;
-        int changingView = 0;
-        int[] led = new int[env.seat().size()];
-        for (Partition partition : partitions.all()) {
-            abstaining += partition.maySpeak() || partition.isNewSince(spreadHeight) ? 0 : 1;
-            changingView += requestTimers.awaitsLeader(partition) ? 1 : 0;
-            led[partition.leader()]++;
-        }
-        return new ReplicaStatus(
-                peers.standing(),
-                partitions.all().size(),
-                Math.max(abstaining, core.amnesia().isRejoining() ? 1 : 0),
-                changingView,
-                leaderChanges,
-                certifiedBatches,
-                partitions.governanceHeight(),
-                IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
-                Arrays.stream(led).boxed().toList(),
-                heartbeats.voters(),
-                requests.longestWaitMicros() / 1000);
+        return ReplicaStatus.of(core, peers, heartbeats, requests, requestTimers, leaderChanges, certifiedBatches);
     }
 
     /** By member. */
@@ -713,18 +691,12 @@ public final class Replica {
 
     /** How many open proposals this node's member has yet to vote on. */
     public long proposalsAwaitingVote() {
-        Catalog catalog = partitions.catalog();
-        String own = catalog.roster().memberName(env.seat().member());
-        return catalog.decisions().all().stream()
-                .filter(decision -> decision.stateAt(clock.wallMillis) == Decision.State.OPEN
-                        && !decision.side(true, catalog.roster()).contains(own)
-                        && !decision.side(false, catalog.roster()).contains(own))
-                .count();
+        return SharesInUse.proposalsAwaitingVoteOf(env.self(), partitions.catalog(), clock.wallMillis);
     }
 
-    /** By member. */
-    public List<PublisherIdsInUse> publisherIdsInUse() {
-        return PublisherIdsInUse.in(partitions.all(), env.seat().size());
+    /** Looks at a few more partitions. */
+    public void countPublisherIds(PublisherIdsInUse.Count count) {
+        count.goOn(partitions.all());
     }
 
     public Leadership leadership() {

@@ -1,7 +1,16 @@
 package org.tallystick.consensus;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.health.Heartbeats;
+import org.tallystick.consensus.health.Peers;
+import org.tallystick.consensus.intake.RequestTimers;
+import org.tallystick.consensus.intake.Requests;
 import org.tallystick.ledger.wire.Standing;
 
 /**
@@ -28,6 +37,38 @@ public record ReplicaStatus(
         List<Integer> ledBy,
         List<Boolean> voting,
         long longestWaitMillis) {
+
+    static ReplicaStatus of(
+            Core core,
+            Peers peers,
+            Heartbeats heartbeats,
+            Requests requests,
+            RequestTimers timers,
+            long leaderChanges,
+            long certifiedBatches) {
+        Partitions partitions = core.partitions();
+        long spreadHeight = partitions.spreadHeight();
+        int abstaining = 0;
+        int changingView = 0;
+        int[] led = new int[peers.others().size() + 1];
+        for (Partition partition : partitions.all()) {
+            abstaining += partition.maySpeak() || partition.isNewSince(spreadHeight) ? 0 : 1;
+            changingView += timers.awaitsLeader(partition) ? 1 : 0;
+            led[partition.leader()]++;
+        }
+        return new ReplicaStatus(
+                peers.standing(),
+                partitions.all().size(),
+                Math.max(abstaining, core.amnesia().isRejoining() ? 1 : 0),
+                changingView,
+                leaderChanges,
+                certifiedBatches,
+                partitions.governanceHeight(),
+                IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
+                Arrays.stream(led).boxed().toList(),
+                heartbeats.voters(),
+                requests.longestWaitMicros() / 1000);
+    }
 
     /** How many members vote, as far as this replica can tell. */
     public int voters() {

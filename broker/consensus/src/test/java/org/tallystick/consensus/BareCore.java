@@ -22,6 +22,8 @@ import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Batch;
 
@@ -40,6 +42,10 @@ public final class BareCore implements Clock {
 
     /** @param hasTopic whether its disk holds those two batches, or nothing at all */
     public BareCore(int partitions, boolean hasTopic) {
+        this(partitions, hasTopic, List.of());
+    }
+
+    BareCore(int partitions, boolean hasTopic, List<Signed<Statement.Progress>> witnessed) {
         var group = new MemoryGroup(7);
         group.createPartitions(partitions);
         MemoryGroup.Host host = group.hosts.getFirst();
@@ -59,7 +65,7 @@ public final class BareCore implements Clock {
         var stored = new RecoveredState(
                 0,
                 false,
-                List.of(),
+                witnessed,
                 governance.subList(0, hasTopic ? 2 : 0),
                 List.of(),
                 JournalRecord.RecoveryStatus.NONE);

@@ -36,13 +36,13 @@ class CoreWallTest {
     private static final String ROOT = "org.tallystick.consensus";
     private static final String CORE = ROOT + ".core";
     private static final String RULES = ROOT + ".rules";
-    private static final int MAX_LINES = 13_000;
+    private static final int MAX_LINES = 14_130;
 
     /** The core, what it may use, what checks its inputs, and what restarts it after a loss beyond f. */
     private static final List<String> SAFETY_PACKAGES =
             List.of("core", "rules", "durable", "message", "inspect", "recovery");
 
-    /** These lie among the heuristics, but tell the core what peers hold, or keep it from acting on outdated governance. */
+    /** These lie among the heuristics, but tell the core what peers hold or have sent, or keep it from acting on outdated governance. */
     private static final List<String> SAFETY_CLASSES = List.of(
             "Replica",
             "health/Heartbeats",
@@ -51,6 +51,12 @@ class CoreWallTest {
             "health/OwedDecisions",
             "health/Peer",
             "health/Peers",
+            "health/Rejoins",
+            "intake/DeferredProposals",
+            "catchup/CatchUp",
+            "catchup/LockExchange",
+            "catchup/StripeFetcher",
+            "catchup/SummaryFetcher",
             "catchup/GovernanceBranch",
             "catchup/GovernanceFetcher",
             "catchup/GovernanceOffers",
@@ -106,6 +112,22 @@ class CoreWallTest {
         assertThat(lines)
                 .as("lines but for imports, with comments and blank lines")
                 .isBetween(1L, (long) MAX_LINES);
+    }
+
+    /** The core's commands are safe whoever gives them. Its inputs are believed, so whoever passes one on could forge it. */
+    @Test
+    void whoeverGivesTheCoreAnInputIsCounted() {
+        List<String> callers = CODE.get(Core.class).getMethodCallsToSelf().stream()
+                .filter(call -> call.getName().matches("on[A-Z].*|learn|hears|restore"))
+                .map(call -> call.getOriginOwner()
+                        .getName()
+                        .substring(ROOT.length() + 1)
+                        .replaceAll("\\$.*", "")
+                        .replace('.', '/'))
+                .filter(name -> !name.startsWith("core/"))
+                .toList();
+
+        assertThat(callers).contains("Replica").isSubsetOf(SAFETY_CLASSES);
     }
 
     /** A method without a result is there to change something. Marking a partition only has it looked at again. */

@@ -96,10 +96,14 @@ final class JournalScript {
             case 0 -> new JournalRecord.Prepared(leaf(partition));
             case 1 -> new JournalRecord.Committed(leaf(partition));
             case 2 -> new JournalRecord.View(partition, random.nextInt(3), random.nextInt(9));
-            case 3 ->
-                new JournalRecord.Witnessed(new Signed<>(
+            case 3 -> {
+                var progress = new Signed<>(
                         new Statement.Progress(random.nextInt(99), random.nextLong()),
-                        SampleRecords.statementProof(random.nextInt(4), random)));
+                        SampleRecords.statementProof(random.nextInt(4), random));
+                yield progress.statement().counter() % 3 == 0
+                        ? new JournalRecord.WitnessedUnchecked(progress)
+                        : new JournalRecord.Witnessed(progress);
+            }
             case 4 -> new JournalRecord.Amnesia(random.nextInt(4) == 0);
             case 5 -> new JournalRecord.Adopted(quorum().proofOf(partition));
             case 6, 7, 8 ->

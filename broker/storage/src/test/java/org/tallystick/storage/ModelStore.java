@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -29,6 +30,7 @@ import org.tallystick.ledger.proof.QuorumProof;
 final class ModelStore {
     final Map<Integer, Partition> partitions = new TreeMap<>();
     private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
+    private final Map<Integer, Signed<Statement.Progress>> unchecked = new TreeMap<>();
     long counter;
     boolean hasAmnesia;
     JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
@@ -105,7 +107,15 @@ final class ModelStore {
                 partition(id).askedView = askedView;
             }
             case JournalRecord.Counter(long value) -> counter = value;
-            case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
+            case JournalRecord.Witnessed(var progress) -> {
+                witnessed.put(progress.signer(), progress);
+                unchecked.remove(progress.signer());
+            }
+            case JournalRecord.WitnessedUnchecked(var progress) -> {
+                if (witnessed.containsKey(progress.signer())) {
+                    unchecked.put(progress.signer(), progress);
+                }
+            }
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
             case JournalRecord.RecoveryStatus status -> recovery = status;
             case JournalRecord.Starts latest -> starts = latest;
@@ -134,7 +144,9 @@ final class ModelStore {
         assertThat(state.hasAmnesia()).as("amnesia").isEqualTo(hasAmnesia);
         assertThat(state.recovery()).isEqualTo(recovery);
         assertThat(state.starts()).isEqualTo(starts);
-        assertThat(state.witnessed()).containsExactlyElementsOf(witnessed.values());
+        assertThat(state.witnessed())
+                .containsExactlyElementsOf(Stream.concat(witnessed.values().stream(), unchecked.values().stream())
+                        .toList());
         assertThat(hashes(state.governance()))
                 .isEqualTo(hashes(partitions.getOrDefault(0, new Partition(0)).log.batches));
         assertThat(state.partitions().stream().map(RecoveredPartition::partition))

@@ -1,8 +1,6 @@
 package org.tallystick.consensus.core;
 
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Effects;
@@ -13,7 +11,7 @@ import org.tallystick.ledger.roster.Seat;
 
 /**
  * Finds out whether this node's disk has forgotten votes, and if so keeps it silent in each partition until nothing that
- * it forgot can matter there (P7). It also keeps the counters by which peers find that out. docs/reference/protocol.md has the argument.
+ * it forgot can matter there (P7). docs/reference/protocol.md has the argument.
  */
 public final class Amnesia {
     private final Seat seat;
@@ -23,6 +21,7 @@ public final class Amnesia {
     private final JournalRecord.Starts earlierStarts;
     private final Partitions partitions;
     private final Epochs epochs;
+    private final PeerCounters counters;
     private final Eligibility eligibility;
     private final GroupCommit groupCommit;
     private final Effects effects;
@@ -30,14 +29,6 @@ public final class Amnesia {
 
     /** The number of this node's start that each peer says it has on its disk. */
     private final ByKey<Long> storedStarts;
-
-    // By member, the highest counter that it has signed, and the highest from before that start. No rule counts
-    // these, and they outlive a key, since they show its successor that a disk is an old one.
-    private final Map<Integer, Signed<Statement.Progress>> latest = new HashMap<>();
-    private final Map<Integer, Signed<Statement.Progress>> latestOfEarlierBoot = new HashMap<>();
-
-    /** By member, the flush that puts its latest start on this disk. */
-    private final long[] startStoredByFlush;
 
     private boolean isPresent;
     private boolean wasFound;
@@ -49,6 +40,7 @@ public final class Amnesia {
             RecoveredState recovered,
             Partitions partitions,
             Epochs epochs,
+            PeerCounters counters,
             Partition.Shared shared,
             Effects effects) {
         this.seat = shared.seat();
@@ -62,12 +54,12 @@ public final class Amnesia {
         this.excusedStart = recovery > 0 && recovered.recovery().reportedFor() == recovery ? lastBefore : -1;
         this.partitions = partitions;
         this.epochs = epochs;
+        this.counters = counters;
         this.eligibility = shared.eligibility();
         this.groupCommit = shared.groupCommit();
         this.effects = effects;
         hasAnswered = epochs.byKey(_ -> false);
         storedStarts = epochs.byKey(_ -> 0L);
-        startStoredByFlush = new long[seat.size()];
     }
 
     public boolean isPresent() {
@@ -85,41 +77,20 @@ public final class Amnesia {
 
     /** The answer to a peer that has started with this nonce. */
     public Heartbeat.Survey surveyFor(int member, long itsBoot) {
-        Signed<Statement.Progress> last = latest.get(member);
-        boolean isEarlier = last != null && last.statement().boot() != itsBoot;
         return new Heartbeat.Survey(
                 itsBoot,
-                isEarlier ? last : latestOfEarlierBoot.get(member),
+                counters.latestBefore(member, itsBoot),
                 eligibility.recovery().enacted(),
                 eligibility.recovery().approved());
     }
 
     /** The number of the member's latest start, or 0 until that is on this disk. */
     public long storedStartOf(int member) {
-        Signed<Statement.Progress> last = latest.get(member);
-        return last == null || groupCommit.flushesDone() < startStoredByFlush[member]
-                ? 0
-                : last.statement().start();
+        return counters.storedStartOf(member);
     }
 
     void onStoredStart(int member, long start) {
         storedStarts.set(member, start);
-    }
-
-    /** Returns true if it supersedes all of its signer's so far. The caller must then have that flush store it. */
-    boolean witness(Signed<Statement.Progress> progress, long flush) {
-        Signed<Statement.Progress> last = latest.get(progress.signer());
-        if (last != null && !progress.statement().supersedes(last.statement())) {
-            return false;
-        }
-        if (last != null && last.statement().boot() != progress.statement().boot()) {
-            latestOfEarlierBoot.put(progress.signer(), last);
-        }
-        if (last == null || last.statement().start() != progress.statement().start()) {
-            startStoredByFlush[progress.signer()] = flush;
-        }
-        latest.put(progress.signer(), progress);
-        return true;
     }
 
     /**

@@ -117,8 +117,12 @@ public final class Checkpoints {
 
     /** A voter's own clock must agree, because a false date could expire a whole log. */
     boolean isValid(Partition partition, Batch batch, long clockMillis) {
-        return partition.chain.summariesAtTip().stream()
-                .anyMatch(atTip -> isValid(partition, atTip, batch, clockMillis));
+        for (LogSummary atTip : partition.chain.summariesAtTip()) {
+            if (isValid(partition, atTip, batch, clockMillis)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis) {

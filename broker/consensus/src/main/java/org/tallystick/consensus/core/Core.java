@@ -46,6 +46,7 @@ public final class Core {
     private final Rounds rounds;
     private final Ordering ordering;
     private final ViewChanges viewChanges;
+    private final PeerCounters counters;
     private final Amnesia amnesia;
     private final Recoveries recoveries;
     /** Null in group 0. */
@@ -80,7 +81,8 @@ public final class Core {
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
         viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
-        amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
+        counters = new PeerCounters(seat, epochs, groupCommit);
+        amnesia = new Amnesia(boot, recovered, partitions, epochs, counters, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
         follower = seat.ordersGovernance()
                 ? null
@@ -91,7 +93,7 @@ public final class Core {
     /** Call it once, first, with the state that the constructor was given. */
     public void restore(RecoveredState recovered) {
         partitions.restore(recovered);
-        recovered.witnessed().forEach(stored -> amnesia.witness(stored, 0));
+        recovered.witnessed().forEach(counters::restore);
         if (follower != null) {
             follower.onSynced(partitions.governanceHeight());
         }
@@ -124,6 +126,7 @@ public final class Core {
 
     /** Statements about a partition that is not known here are dropped. Their senders repeat what matters. */
     public void onEnvelope(Envelope envelope) {
+        boolean isChecked = !envelope.hasOnlyCommits();
         for (int i = 0; i < envelope.statements().size(); i++) {
             int index = i;
             switch (envelope.statements().get(i)) {
@@ -137,10 +140,8 @@ public final class Core {
                 case Statement.LockHeight lock ->
                     partitions.ifHosted(lock.partition(), in -> viewChanges.onLockHeight(envelope.signer(), in, lock));
                 case Statement.Progress progress -> {
-                    var signed = new Signed<>(progress, envelope.proofOf(i));
-                    if (signed.signer() != seat.member()
-                            && amnesia.witness(signed, groupCommit().flushOfLatestRecord())) {
-                        groupCommit().witness(signed);
+                    if (envelope.signer() != seat.member()) {
+                        counters.witness(new Signed<>(progress, envelope.proofOf(i)), isChecked);
                     }
                 }
             }

@@ -2,11 +2,10 @@ package org.tallystick.consensus.core;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.StoredCounters;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
@@ -21,7 +20,7 @@ public final class GroupCommit {
     private final int keyEpoch;
     private final List<Round> voting = new ArrayList<>();
     private final List<Statement> statements = new ArrayList<>();
-    private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
+    private final StoredCounters witnessed = new StoredCounters();
     private List<JournalRecord> records = new ArrayList<>();
 
     /** It follows the last of the records. */
@@ -87,7 +86,11 @@ public final class GroupCommit {
     }
 
     void witness(Signed<Statement.Progress> progress) {
-        witnessed.put(progress.signer(), progress);
+        witnessed.putChecked(progress);
+    }
+
+    void witnessUnchecked(Signed<Statement.Progress> progress) {
+        witnessed.putUnchecked(progress);
     }
 
     /** Says this once everything recorded so far is on the disk (P1). */
@@ -187,8 +190,7 @@ public final class GroupCommit {
             raiseCounter(Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis)));
             numberThisStart(recovery);
         }
-        witnessed.values().forEach(progress -> records.add(new JournalRecord.Witnessed(progress)));
-        witnessed.clear();
+        witnessed.moveTo(records);
         var flush = new Flush(records, takeStatements());
         records = new ArrayList<>();
         flushingBytes = waitingBytes;

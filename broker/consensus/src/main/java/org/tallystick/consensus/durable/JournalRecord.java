@@ -138,6 +138,9 @@ public sealed interface JournalRecord {
     /** The highest counter seen from a peer. It replaces that signer's last one. */
     record Witnessed(Signed<Statement.Progress> progress) implements JournalRecord {}
 
+    /** A higher one, whose signature may be bad. It is kept beside that peer's {@link Witnessed}, until the next record of either kind. */
+    record WitnessedUnchecked(Signed<Statement.Progress> progress) implements JournalRecord {}
+
     /** Whether the replica has forgotten votes, and has yet to rejoin every partition. */
     record Amnesia(boolean isPresent) implements JournalRecord {}
 

@@ -116,6 +116,11 @@ final class SliceAuthenticator {
     }
 
     private boolean tagsSuffice(Relay relay) {
+        var all = new ArrayList<Slice>(relay.submissions().size());
+        for (Submission submission : relay.submissions()) {
+            all.add(submission.slice());
+        }
+        apps.prefetch(all);
         for (Submission submission : relay.submissions()) {
             App app = apps.remembered(submission.slice());
             if (app == null
@@ -129,6 +134,13 @@ final class SliceAuthenticator {
     }
 
     private boolean tagsSuffice(Proposal proposal) {
+        var all = new ArrayList<Slice>(2 * proposal.entries().size());
+        for (Proposal.Entry entry : proposal.entries()) {
+            for (int i = 0; i < entry.batch().sliceCount(); i++) {
+                all.add(entry.batch().slice(i));
+            }
+        }
+        apps.prefetch(all);
         for (Proposal.Entry entry : proposal.entries()) {
             List<Slice> slices = entry.batch().slices();
             int count = Math.min(slices.size(), entry.authenticators().size());

@@ -2,7 +2,7 @@ package org.tallystick.consensus.message;
 
 /** Each kind of traffic between two nodes has its own connection and queue, so that none waits behind another. */
 public enum Lane {
-    /** Envelopes and heartbeats. */
+    /** Envelopes, heartbeats, and the small messages that leave with them. */
     VOTES,
     /** Proposals. */
     PROPOSALS,

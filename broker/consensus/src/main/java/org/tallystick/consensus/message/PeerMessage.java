@@ -26,7 +26,7 @@ public sealed interface PeerMessage extends Encodable
                 LaneProbe {
     default Lane lane() {
         return switch (this) {
-            case Envelope _, Heartbeat _ -> Lane.VOTES;
+            case Envelope _, Heartbeat _, StandingQuery _, StandingReply _ -> Lane.VOTES;
             case Proposal _ -> Lane.PROPOSALS;
             case Relay _, CheckpointsWanted _ -> Lane.REQUESTS;
             case LaneProbe probe -> probe.isEcho() ? Lane.VOTES : probe.probed();
@@ -38,8 +38,6 @@ public sealed interface PeerMessage extends Encodable
                     LockQuery _,
                     NewViews _,
                     Rejoin _,
-                    StandingQuery _,
-                    StandingReply _,
                     ViewQuery _ -> Lane.VIEWS;
             case HistoryQuery _, HistoryReply _ -> Lane.HISTORY;
         };
@@ -48,6 +46,11 @@ public sealed interface PeerMessage extends Encodable
     /** True if it is of use only to a member that is keeping up. */
     default boolean isPerishable() {
         return this instanceof Proposal || this instanceof Envelope;
+    }
+
+    /** True if it is small, and a wave's delay does it no harm. */
+    default boolean mayPiggyback() {
+        return this instanceof StandingQuery || this instanceof StandingReply || this instanceof LaneProbe;
     }
 
     /** Reads and hashes a message. It proves nothing yet: that is the inspector's work. */

@@ -20,6 +20,7 @@ public final class Flusher {
 
     private final EnvelopeSigner signer;
     private final Platform platform;
+    private final PeerSender peers;
     private final ReplicaQueue results;
     private final SurplusVotes surplusVotes;
     private final StageTimes stageTimes;
@@ -30,6 +31,7 @@ public final class Flusher {
     Flusher(
             EnvelopeSigner signer,
             Platform platform,
+            PeerSender peers,
             SurplusVotes surplusVotes,
             StageTimes stageTimes,
             MeterRegistry meters) {
@@ -37,6 +39,7 @@ public final class Flusher {
         this.signer = signer;
         this.surplusVotes = surplusVotes;
         this.platform = platform;
+        this.peers = peers;
         results = platform.newInbox();
         signed = meters.counter("signatures.made");
         Timer syncs = meters.timer("disk.sync");
@@ -70,7 +73,7 @@ public final class Flusher {
         slowSyncs.increment(tookMicros > SLOW_MICROS ? 1 : 0);
         signed.increment(envelopes.size());
         envelopes.forEach(surplusVotes::count);
-        envelopes.forEach(platform.peers()::broadcast);
+        envelopes.forEach(peers::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
     }
 }

@@ -84,7 +84,7 @@ public final class NodeAssembly {
     private final NodeObserver observer;
     private final MeterRegistry meters;
     private final Store store;
-    private final PeerSender peers;
+    private final Piggyback peers;
     private final Inspector inspector;
     private final StageTimes stageTimes;
     private final SliceTracer tracer;
@@ -116,7 +116,7 @@ public final class NodeAssembly {
         this.meters = meters;
         Seat seat = settings.seat;
         store = platform.store();
-        peers = platform.peers();
+        peers = new Piggyback(platform.peers(), platform::nowMicros);
         RecoveredState recovered = platform.stateToStartFrom(store.recovered());
         observer.onRecovered(recovered);
 
@@ -135,6 +135,7 @@ public final class NodeAssembly {
         flusher = new Flusher(
                 new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()),
                 platform,
+                peers,
                 surplusVotes,
                 stageTimes,
                 meters);
@@ -145,7 +146,7 @@ public final class NodeAssembly {
         fromParent = platform.newInbox();
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
-        standings = new StandingRelay(seat, settings.keys.signing(), platform, queries, this::report);
+        standings = new StandingRelay(seat, settings.keys.signing(), platform, peers, queries, this::report);
         serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
         platform.loadEvidence().forEach(replica::onEvidence);
@@ -185,6 +186,7 @@ public final class NodeAssembly {
         vouchesUntil = replica.vouchesUntil();
         serving.finishTurn();
         surplusVotes.review(replica::isSettled, platform.nowMicros());
+        peers.onTurnEnded(replica.isBetweenWaves());
         return dueMicros;
     }
 
@@ -218,7 +220,7 @@ public final class NodeAssembly {
         }
         boolean mayWait = inspected.message() instanceof Envelope envelope
                 ? !surplusVotes.count(envelope)
-                : inspected.message() instanceof Relay;
+                : inspected.message() instanceof Relay || inspected.message().mayPiggyback();
         long queuedAt = platform.nowMicros();
         boolean isSample = peerMessages.picks();
         Consumer<Replica> input = replica -> {

@@ -39,6 +39,7 @@ final class StandingRelay {
     private final Seat seat;
     private final SigningKey key;
     private final Platform platform;
+    private final PeerSender peers;
     private final ReplicaQueue ownInbox;
     private final Function<Replica, SignedStanding.Report> reporter;
     private final Map<Digest, Round> rounds = new LinkedHashMap<>();
@@ -54,11 +55,13 @@ final class StandingRelay {
             Seat seat,
             SigningKey key,
             Platform platform,
+            PeerSender peers,
             ReplicaQueue ownInbox,
             Function<Replica, SignedStanding.Report> reporter) {
         this.seat = seat;
         this.key = key;
         this.platform = platform;
+        this.peers = peers;
         this.ownInbox = ownInbox;
         this.reporter = reporter;
         nextQueryAtMicros = new long[seat.size()];
@@ -91,8 +94,8 @@ final class StandingRelay {
         }
         Digest challenge = round.nonces.root();
         rounds.put(challenge, round);
-        platform.peers().broadcast(new StandingQuery(challenge));
-        ownInbox.add(replica -> take(challenge, sign(challenge, replica)));
+        peers.broadcast(new StandingQuery(challenge));
+        ownInbox.addWithoutHurry(replica -> take(challenge, sign(challenge, replica)));
         after(NodeDurations.STANDINGS_WAIT_MICROS, () -> end(challenge));
     }
 
@@ -102,8 +105,8 @@ final class StandingRelay {
             nextQueryAtMicros[member] =
                     Math.max(nextQueryAtMicros[member], nowMicros - BURST_ROUNDS * NodeDurations.STANDINGS_GAP_MICROS)
                             + NodeDurations.STANDINGS_GAP_MICROS;
-            sendersInbox.add(replica -> platform.peers()
-                    .send(member, new StandingReply(query.challenge(), sign(query.challenge(), replica))));
+            sendersInbox.addWithoutHurry(replica ->
+                    peers.send(member, new StandingReply(query.challenge(), sign(query.challenge(), replica))));
         }
     }
 

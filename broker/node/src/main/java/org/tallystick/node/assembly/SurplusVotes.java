@@ -9,7 +9,6 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.proof.BundleId;
 
 /**
  * Spares the signature checks of the slowest members' envelopes, whose votes come when a quorum is complete. It also tells which
@@ -40,9 +39,6 @@ final class SurplusVotes {
     private record SetAside(Envelope envelope, long sinceMicros, long checksBefore, Runnable check) {}
 
     private static final class Voter {
-        /** What it has lately voted for, by {@link #placeOf}. A newer vote takes an older one's place. */
-        final @Nullable BundleId[] votedFor = new BundleId[PLACES];
-
         final ArrayDeque<SetAside> undecided = new ArrayDeque<>();
 
         /** Of no use but for its counter. Null if a later one has been checked. */
@@ -56,11 +52,18 @@ final class SurplusVotes {
     private final int quorum;
     private final List<Voter> voters;
 
+    /**
+     * What each voter has lately voted for, by {@link #placeOf}. A newer vote takes the place of an older one of the same voter. All the
+     * votes on one bundle lie together, since this table is never in the processor's cache.
+     */
+    private final long[] votedFor;
+
     private long distrustedUntilMicros = Clock.NEVER;
 
     SurplusVotes(int members, int quorum) {
         this.quorum = quorum;
         voters = Stream.generate(Voter::new).limit(members).toList();
+        votedFor = new long[PLACES * members];
     }
 
     /**
@@ -89,13 +92,12 @@ final class SurplusVotes {
      * until more have come.
      */
     synchronized boolean count(Envelope envelope) {
-        Voter voter = voters.get(envelope.signer());
         if (envelope.statements().size() > MAX_STATEMENTS) {
             return true;
         }
         for (Statement statement : envelope.statements()) {
             if (statement instanceof Statement.Vote vote) {
-                voter.votedFor[placeOf(vote)] = vote.bundle();
+                votedFor[placeOf(vote) + envelope.signer()] = fingerprintOf(vote);
             }
         }
         return !hasOnly(vote -> !seemsSettled(vote), envelope);
@@ -137,14 +139,19 @@ final class SurplusVotes {
 
     private boolean seemsSettled(Statement.Vote vote) {
         int place = placeOf(vote);
+        long fingerprint = fingerprintOf(vote);
         int votes = 0;
-        for (Voter voter : voters) {
-            votes += vote.bundle().equals(voter.votedFor[place]) ? 1 : 0;
+        for (int member = 0; member < voters.size(); member++) {
+            votes += votedFor[place + member] == fingerprint ? 1 : 0;
         }
         return votes >= quorum;
     }
 
-    private static int placeOf(Statement.Vote vote) {
-        return ((int) vote.bundle().root().a() + vote.phase().ordinal()) & (PLACES - 1);
+    private static long fingerprintOf(Statement.Vote vote) {
+        return vote.bundle().root().b() + vote.bundle().leafCount();
+    }
+
+    private int placeOf(Statement.Vote vote) {
+        return (((int) vote.bundle().root().a() + vote.phase().ordinal()) & (PLACES - 1)) * voters.size();
     }
 }

@@ -76,11 +76,15 @@ public final class ShareGauges {
 
     public void start(Worker timer) {
         inbox.poll(timer, Duration.ofSeconds(1), replica -> shares = replica.sharesInUse());
-        inbox.poll(timer, Duration.ofSeconds(5), replica -> {
-            ids = replica.publisherIdsInUse();
-            proposalsAwaitingVote = replica.proposalsAwaitingVote();
+        inbox.poll(timer, Duration.ofSeconds(5), replica -> proposalsAwaitingVote = replica.proposalsAwaitingVote());
+        var count = new PublisherIdsInUse.Count(seat.size(), counted -> {
+            ids = counted;
             warnIfTooLarge();
         });
+        inbox.poll(
+                timer,
+                Duration.ofSeconds(5).dividedBy(PublisherIdsInUse.Count.MOST_STEPS),
+                replica -> replica.countPublisherIds(count));
     }
 
     private void warnIfTooLarge() {

@@ -104,13 +104,7 @@ public final class BatchNote implements BatchOutline {
     }
 
     public ChainHead head() {
-        return new ChainHead(
-                header.partition(),
-                header.height(),
-                header.nextOffset(),
-                header.timeMillis(),
-                header.governanceHeight(),
-                hash);
+        return ChainHead.at(header, hash);
     }
 
     public long height() {

@@ -114,6 +114,8 @@ public final class RecordReader {
             case RecordType.RELEASED -> new JournalRecord.Released(in.u32(), Digest.read(in));
             case RecordType.SKIPPED -> new JournalRecord.Skipped(LogStart.read(in));
             case RecordType.COUNTER -> new JournalRecord.Counter(in.i64());
+            case RecordType.WITNESSED_UNCHECKED ->
+                new JournalRecord.WitnessedUnchecked(Signed.read(in, Statement.Progress.class));
             case RecordType.WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));
             case RecordType.AMNESIA -> new JournalRecord.Amnesia(in.bool());
             case RecordType.RECOVERY_STATUS -> JournalRecord.RecoveryStatus.read(in);

@@ -19,6 +19,7 @@ final class RecordType {
     static final int PROVEN = 17;
     static final int RECOVERY_STATUS = 20;
     static final int STARTS = 21;
+    static final int WITNESSED_UNCHECKED = 25;
 
     // Only format 11 wrote these two.
     static final int PROVEN_WITH_LEAVES = 2;

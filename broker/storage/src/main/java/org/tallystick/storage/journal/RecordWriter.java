@@ -245,6 +245,8 @@ public final class RecordWriter {
             case JournalRecord.Counter counter -> out.u8(RecordType.COUNTER).i64(counter.value());
             case JournalRecord.Witnessed witnessed ->
                 out.u8(RecordType.WITNESSED).put(witnessed.progress());
+            case JournalRecord.WitnessedUnchecked(var progress) ->
+                out.u8(RecordType.WITNESSED_UNCHECKED).put(progress);
             case JournalRecord.Amnesia amnesia -> out.u8(RecordType.AMNESIA).bool(amnesia.isPresent());
             case JournalRecord.RecoveryStatus status ->
                 out.u8(RecordType.RECOVERY_STATUS).put(status);

@@ -6,13 +6,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.consensus.message.Signed;
-import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.durable.StoredCounters;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -42,7 +40,7 @@ final class JournalState {
 
     private final Digest exchange;
     private final int blockBytes;
-    private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
+    private final StoredCounters witnessed = new StoredCounters();
     private final List<Batch> governance = new ArrayList<>();
     /** By the low bits of the number, in front of the map: a batch comes by five times. */
     private @Nullable PartitionState[] recent = new PartitionState[16];
@@ -63,7 +61,7 @@ final class JournalState {
         recovery = image.header.recovery();
         starts = image.header.starts();
         newestCheckpointMillis = image.header.newestCheckpointMillis();
-        image.header.witnessed().forEach(progress -> witnessed.put(progress.signer(), progress));
+        image.header.witnessed().forEach(witnessed::restore);
         image.apps.forEach(apps::assign);
         image.governance.forEach(this::govern);
         image.partitions.forEach(
@@ -115,7 +113,8 @@ final class JournalState {
                 partition.askedView = view.askedView();
             }
             case JournalRecord.Counter(long value) -> counter = value;
-            case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
+            case JournalRecord.Witnessed(var progress) -> witnessed.putChecked(progress);
+            case JournalRecord.WitnessedUnchecked(var progress) -> witnessed.putUnchecked(progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
             case JournalRecord.RecoveryStatus status -> recovery = status;
             case JournalRecord.Starts latest -> starts = latest;
@@ -239,13 +238,7 @@ final class JournalState {
             blocks.add(partition.log.takeBlocks(catalog.retentionOf(partition.id)));
         }
         var header = new StateImage.Header(
-                lastFrame,
-                counter,
-                hasAmnesia,
-                newestCheckpointMillis,
-                List.copyOf(witnessed.values()),
-                recovery,
-                starts);
+                lastFrame, counter, hasAmnesia, newestCheckpointMillis, witnessed.toList(), recovery, starts);
         return new PendingImage(header, apps.all(), List.copyOf(governance), buffer, all, heights, blocks);
     }
 
@@ -259,7 +252,7 @@ final class JournalState {
         return new RecoveredState(
                 counter,
                 hasAmnesia,
-                List.copyOf(witnessed.values()),
+                witnessed.toList(),
                 List.copyOf(governance),
                 inOrder().stream().map(PartitionState::recovered).toList(),
                 recovery,

@@ -21,13 +21,18 @@ public record ChainHead(
     }
 
     public static ChainHead at(BatchHeader header) {
+        return at(header, header.hash());
+    }
+
+    /** For a header whose hash is known. */
+    public static ChainHead at(BatchHeader header, Digest hash) {
         return new ChainHead(
                 header.partition(),
                 header.height(),
                 header.nextOffset(),
                 header.timeMillis(),
                 header.governanceHeight(),
-                header.hash());
+                hash);
     }
 
     public boolean isFollowedBy(BatchHeader next) {

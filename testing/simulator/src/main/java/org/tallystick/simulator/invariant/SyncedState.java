@@ -189,6 +189,8 @@ final class SyncedState {
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof.phase(), proof.leaf());
             case JournalRecord.View view -> partition(view.partition()).view = view.view();
             case JournalRecord.Counter(long value) -> counter = value;
+            case JournalRecord.WitnessedUnchecked(var progress) ->
+                witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Released release -> released.add(release.batchHash());
