@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -35,6 +38,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -43,6 +47,7 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.admin.AuthorizedOperations;
@@ -86,6 +91,7 @@ public final class GroupCoordinator {
     private final StepQueue order;
 
     private final CommitOrder commitOrder = new CommitOrder();
+    private final OfferedIds offeredIds = new OfferedIds();
     private final OffsetStore offsetStore;
     private final Future<?> ticks;
     private boolean hasInherited;
@@ -169,11 +175,15 @@ public final class GroupCoordinator {
      * runs in two places.
      */
     public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
-        if (claim.standsBy()) {
-            // An admin client asks every broker for its groups.
-            return request.data() instanceof ListGroupsRequestData
+        if (claim.standsBy() || claim.isCutOff()) {
+            if (!(request.data() instanceof ListGroupsRequestData)) {
+                return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+            }
+            // An admin client joins the lists of all brokers. Without the holder among those, an empty one would pass
+            // for the whole.
+            return claim.knowsItsHolder()
                     ? CompletableFuture.completedFuture(new ListGroupsResponseData())
-                    : CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
+                    : CompletableFuture.failedFuture(Errors.COORDINATOR_NOT_AVAILABLE.exception());
         }
         boolean isHeartbeat = request.data() instanceof HeartbeatRequestData;
         CompletableFuture<Offsets> ready = OffsetStore.forConsumers(Futures.attempt(() -> offsetsIn(request))
@@ -184,15 +194,24 @@ public final class GroupCoordinator {
     }
 
     /**
-     * Call it just before the answer is written. Either of these two outcomes renews the consumer's session, and a successor allows for
-     * that only while this gateway's claim can be valid.
+     * Call it just before the answer is written. These outcomes renew the consumer's session or give it partitions, and a
+     * successor allows for that only while this gateway's claim can be valid.
      */
-    public HeartbeatResponseData recheck(HeartbeatResponseData answer) {
-        Errors outcome = Errors.forCode(answer.errorCode());
-        boolean renewsSession = outcome == Errors.NONE || outcome == Errors.REBALANCE_IN_PROGRESS;
-        return renewsSession && !claim.isValid()
-                ? new HeartbeatResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
-                : answer;
+    public ApiMessage recheck(ApiMessage answer) {
+        short tooLate = Errors.COORDINATOR_NOT_AVAILABLE.code();
+        return switch (answer) {
+            case HeartbeatResponseData beat
+            when isLate(beat.errorCode()) -> new HeartbeatResponseData().setErrorCode(tooLate);
+            case JoinGroupResponseData join
+            when isLate(join.errorCode()) -> new JoinGroupResponseData().setErrorCode(tooLate);
+            case SyncGroupResponseData sync
+            when isLate(sync.errorCode()) -> new SyncGroupResponseData().setErrorCode(tooLate);
+            default -> answer;
+        };
+    }
+
+    private boolean isLate(short outcome) {
+        return (outcome == Errors.NONE.code() || outcome == Errors.REBALANCE_IN_PROGRESS.code()) && !claim.isValid();
     }
 
     /** An offset can be committed only for a partition that exists, and that the app may read. */
@@ -206,7 +225,8 @@ public final class GroupCoordinator {
                                 .thenAccept(bookmark -> offsets.bookmarks.put(asked.getKey(), bookmark))
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
-                                    if (!OffsetMessages.isUnreadable(cause)) {
+                                    if (!OffsetMessages.isUnreadable(cause)
+                                            && !(cause instanceof OffsetMetadataTooLarge)) {
                                         throw cause;
                                     }
                                     offsets.objections.put(asked.getKey(), Errors.forException(cause));
@@ -217,6 +237,9 @@ public final class GroupCoordinator {
 
     /** Kafka's -1 means no offset. The start is stored as the offset that it has now, so a native reader can go on from it too. */
     private CompletableFuture<Optional<Bookmark>> bookmarkOf(TopicPartition asked, Commit commit) {
+        if (commit.note().getBytes(StandardCharsets.UTF_8).length > Bookmarks.MAX_NOTE_BYTES) {
+            return CompletableFuture.failedFuture(new OffsetMetadataTooLarge("An offset's metadata may have 4 KiB."));
+        }
         return app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
                 .thenCompose(partition -> commit.offset() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                         ? app.client()
@@ -233,7 +256,8 @@ public final class GroupCoordinator {
         }
         inherit();
         return switch (request.data()) {
-            case JoinGroupRequestData join -> group(join.groupId()).join(join, request.version(), caller, now());
+            case JoinGroupRequestData join ->
+                group(join.groupId()).join(join, request.version(), caller, offeredIds, now());
             // This answer gives the consumer its partitions.
             case SyncGroupRequestData sync ->
                 group(sync.groupId()).sync(sync, now()).thenComposeAsync(this::onceStored, thread);
