@@ -2,6 +2,7 @@ package org.tallystick.consensus.core;
 
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Quorum;
@@ -101,6 +102,10 @@ final class Round {
         var vote = new Statement.Vote(phase, bundle.id(), LeafSet.of(leaves, slots.length));
         leaves.clear();
         return Optional.of(vote);
+    }
+
+    void forEachPlacedSlot(BiConsumer<Partition, Slot> action) {
+        forEachOpenSlot(slot -> Optional.ofNullable(slot.partition).ifPresent(in -> action.accept(in, slot)));
     }
 
     void forEachOpenSlot(Consumer<Slot> action) {

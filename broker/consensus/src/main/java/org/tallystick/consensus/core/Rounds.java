@@ -159,11 +159,7 @@ public final class Rounds {
             while (!share.untimed.isEmpty() && share.untimed.getFirst().arrivedAt <= arrivedBy) {
                 Round round = share.untimed.removeFirst();
                 round.isTimed = true;
-                round.forEachOpenSlot(slot -> {
-                    if (slot.partition != null) {
-                        slot.partition.markChanged();
-                    }
-                });
+                round.forEachPlacedSlot((partition, _) -> partition.markChanged());
             }
         }
     }
@@ -186,11 +182,7 @@ public final class Rounds {
         forEach(round -> {
             if (!round.wasShownAsLate && round.proposer != self && round.arrivedAt <= arrivedBy) {
                 round.wasShownAsLate = true;
-                round.forEachOpenSlot(slot -> {
-                    if (slot.partition != null) {
-                        action.accept(slot.partition, slot);
-                    }
-                });
+                round.forEachPlacedSlot(action);
             }
         });
     }

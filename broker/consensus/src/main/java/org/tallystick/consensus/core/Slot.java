@@ -1,9 +1,9 @@
 package org.tallystick.consensus.core;
 
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.log.Batch;
@@ -13,6 +13,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Group;
 
 /** One leaf of one round, and how far this replica has got with it. */
 public final class Slot {
@@ -85,12 +86,8 @@ public final class Slot {
 
     /** They may be fewer than a quorum. There is one of each member, who may have voted on the bundle's leaves a few at a time. */
     public QuorumProof votesSeen(Phase phase) {
-        List<SignedVote> votes = round.voteCount(phase).votes().stream()
-                .filter(vote -> vote.leaves().contains(index))
-                .collect(Collectors.toMap(SignedVote::signer, vote -> vote, (first, _) -> first, TreeMap::new))
-                .values()
-                .stream()
-                .toList();
+        List<SignedVote> votes = Quorum.pick(round.voteCount(phase).votes(), Group.MAX_SIZE, index);
+        votes.sort(Comparator.comparingInt(SignedVote::signer));
         return new QuorumProof(phase, leaf, round.bundle.pathOf(index), votes);
     }
 }

@@ -77,7 +77,8 @@ public record Quorum(
         return Votes.of(pick(votes, size, index));
     }
 
-    private static List<SignedVote> pick(List<SignedVote> votes, int size, int index) {
+    /** The first vote of each member that supports the leaf, up to so many. */
+    public static List<SignedVote> pick(List<SignedVote> votes, int size, int index) {
         var chosen = new ArrayList<SignedVote>(size);
         int signers = 0;
         for (SignedVote vote : votes) {

@@ -116,11 +116,6 @@ final class SliceAuthenticator {
     }
 
     private boolean tagsSuffice(Relay relay) {
-        var all = new ArrayList<Slice>(relay.submissions().size());
-        for (Submission submission : relay.submissions()) {
-            all.add(submission.slice());
-        }
-        apps.prefetch(all);
         for (Submission submission : relay.submissions()) {
             App app = apps.remembered(submission.slice());
             if (app == null
