@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Slot;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;
@@ -147,8 +148,9 @@ public final class CatchUp {
                 LogStart start = starts.get(partition.id);
                 boolean hasRoom = disk.space().mayStore(range.batches());
                 lacksRoom |= !hasRoom;
-                if (hasRoom) {
-                    resumePoints.onRange(partition, range);
+                ResumePoint point = resumePoints.pointBefore(partition, range);
+                if (hasRoom && point != null) {
+                    core.onRangeAfter(partition, range, point);
                 }
                 if (partition.certifiedHeight() > heightBefore
                         || ((hasRoom || makesRoom(partition, range, start)) && core.onRange(partition, range, start))) {

@@ -92,16 +92,16 @@ public final class ResumePoints {
     }
 
     /** A point that the log does not go on from is of a branch that a recovery gave up. A range of such a branch says nothing. */
-    void onRange(Partition partition, CertifiedRange range) {
+    @Nullable
+    ResumePoint pointBefore(Partition partition, CertifiedRange range) {
         ResumePoint point = pointOf(partition);
-        if (point != null && range.first().height() == point.head().height() + 1) {
-            core.onRangeAfter(partition, range, point);
-            if (pointOf(partition) != null
-                    && !point.isProvenBy(range.first())
-                    && !core.recovery().enacted().givesUp(range.certificate())) {
-                Objects.requireNonNull(searches.get(partition.id)).point = null;
-            }
+        if (point != null
+                && range.first().height() == point.head().height() + 1
+                && !point.isProvenBy(range.first())
+                && !core.recovery().enacted().givesUp(range.certificate())) {
+            Objects.requireNonNull(searches.get(partition.id)).point = null;
         }
+        return pointOf(partition);
     }
 
     /** Lets go of the points that the logs have passed in another way. */
