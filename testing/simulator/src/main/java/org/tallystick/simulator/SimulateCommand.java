@@ -34,7 +34,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--groups", description = "How many groups each exchange has. Default: ${DEFAULT-VALUE}.")
     private int groups = 1;
 
-    // Each mode from here to --growth is off by default, so that a seed without it replays as it did before the mode
+    // Each mode from here to --cold is off by default, so that a seed without it replays as it did before the mode
     // was added. A mode gains coverage and not speed, so its comment says what it has found. What each adds to a run's
     // time was not measured.
 
@@ -95,6 +95,11 @@ public final class SimulateCommand implements Callable<Integer> {
     // Turn it on after a change to the catalog, or to how clients find topics. See journal/growing-a-topic.md.
     @Option(names = "--growth", description = "Add partitions to topics during the faults.")
     private boolean hasGrowth;
+
+    // Turn it on after a change to cold history, the store's reads or catching up. See journal/cold-history.md for what
+    // it has found.
+    @Option(names = "--cold", description = "Move history to object stores within seconds, and let those fail too.")
+    private boolean goesCold;
 
     @Option(
             names = "--costs",
@@ -176,6 +181,7 @@ public final class SimulateCommand implements Callable<Integer> {
             case LOSSES -> losesBatches;
             case SECRETS -> hasSecrets;
             case GROWTH -> hasGrowth;
+            case COLD -> goesCold;
         };
     }
 
