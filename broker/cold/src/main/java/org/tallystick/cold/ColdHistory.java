@@ -1,18 +1,17 @@
 package org.tallystick.cold;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.MoverLane.Mover;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
@@ -22,16 +21,11 @@ import org.tallystick.storage.Store;
  * dropped unless a host runs its {@link #chores}. Thread-safe.
  */
 public final class ColdHistory implements AutoCloseable {
-    /** So many partitions upload or read back at once. Each has up to two segments on the heap. */
-    private static final int LANES = 4;
 
     /** The lanes, the audit and the scrub. */
-    public static final int CHORES = LANES + 2;
+    public static final int CHORES = MoverLane.LANES + 2;
 
-    /** A partition that is far behind gives way after so many steps. */
-    private static final int STEPS_IN_A_ROW = 64;
-
-    private static final long LONGEST_REST_MILLIS = 1000;
+    static final long LONGEST_REST_MILLIS = 1000;
 
     /** Work that is never finished. Each may wait for the object store, so it needs a thread of its own. */
     public interface Chore {
@@ -46,8 +40,6 @@ public final class ColdHistory implements AutoCloseable {
     private interface Attempt {
         long step(long nowMillis, long dateMillis) throws IOException;
     }
-
-    private record Mover(SegmentUploader uploader, SegmentReleaser releaser) {}
 
     private final ColdParts parts;
     private final Map<Integer, Mover> movers = new ConcurrentHashMap<>();
@@ -81,10 +73,11 @@ public final class ColdHistory implements AutoCloseable {
      * @param isCatchingUp a log that is behind has an old trim point, and would take what has expired since for lost
      */
     public List<Chore> chores(LongSupplier scrubBytesPerSecond, BooleanSupplier isCatchingUp) {
-        var audit = new ColdAudit(parts, partition -> moverOf(partition).uploader);
+        var audit = new ColdAudit(parts, partition -> moverOf(partition).uploader());
         var scrub = new ColdScrub(parts, audit);
         var attempts = new ArrayList<Attempt>();
-        IntStream.range(0, LANES).forEach(lane -> attempts.add(new MoverLane(lane)));
+        IntStream.range(0, MoverLane.LANES)
+                .forEach(lane -> attempts.add(new MoverLane(lane, parts, this::moverOf)::step));
         attempts.add((_, _) -> isCatchingUp.getAsBoolean() ? LONGEST_REST_MILLIS : audit.step());
         attempts.add((_, dateMillis) -> {
             if (isCatchingUp.getAsBoolean()) {
@@ -121,7 +114,7 @@ public final class ColdHistory implements AutoCloseable {
     /** For how long some partition's uploads have been behind. */
     public long overdueMillis(long nowMillis) {
         return movers.values().stream()
-                .mapToLong(mover -> mover.uploader.overdueMillis(nowMillis))
+                .mapToLong(mover -> mover.uploader().overdueMillis(nowMillis))
                 .max()
                 .orElse(0);
     }
@@ -135,58 +128,5 @@ public final class ColdHistory implements AutoCloseable {
     @Override
     public void close() {
         parts.bucket().close();
-    }
-
-    /** Goes round its share of the partitions. */
-    private final class MoverLane implements Attempt {
-        private final int number;
-        private final Queue<Integer> left = new ArrayDeque<>();
-        private int stepsInARow;
-        private boolean isBehind;
-        private boolean isShortOfSpace;
-
-        MoverLane(int number) {
-            this.number = number;
-        }
-
-        @Override
-        public long step(long nowMillis, long dateMillis) throws IOException {
-            if (left.isEmpty()) {
-                // A group's partition IDs may all be alike in their low bits.
-                parts.partitions().stream()
-                        .filter(id -> ((id * 0x9e3779b9) >>> 16) % LANES == number)
-                        .forEach(left::add);
-                isShortOfSpace = parts.store().isShortOfSpace();
-                isBehind = false;
-            }
-            var now = new ColdMoment(nowMillis, dateMillis, isShortOfSpace);
-            while (!left.isEmpty()) {
-                boolean goesOn = false;
-                try {
-                    if (move(moverOf(left.element()), now)) {
-                        goesOn = ++stepsInARow < STEPS_IN_A_ROW;
-                        isBehind |= !goesOn;
-                        return 0;
-                    }
-                } finally {
-                    if (!goesOn) {
-                        left.remove();
-                        stepsInARow = 0;
-                    }
-                }
-            }
-            return isBehind ? 0 : Math.min(LONGEST_REST_MILLIS, parts.settings().uploadMillis() / 2);
-        }
-
-        /** A store that is full takes nothing more, and yet what it has may leave the disk. */
-        private boolean move(Mover mover, ColdMoment now) throws IOException {
-            boolean hasWorked = false;
-            try {
-                hasWorked = mover.uploader.step(now);
-            } finally {
-                hasWorked |= mover.releaser.step(now, mover.uploader.uploadedHeight());
-            }
-            return hasWorked;
-        }
     }
 }

@@ -41,6 +41,11 @@ public final class LocalLog implements TrimState {
         return storeState.partitions();
     }
 
+    /** It never falls. */
+    public int partitionCount() {
+        return storeState.partitionCount();
+    }
+
     public LogSize size(int partition) {
         return storeState.size(partition);
     }

@@ -344,6 +344,10 @@ public final class StoreState implements TrimState {
         return locked(state::enactedRecovery);
     }
 
+    public int partitionCount() {
+        return state.partitions.size();
+    }
+
     public LogBranch branch(int partition) {
         return locked(() -> partitionOf(partition).branch(state.enactedRecovery()));
     }
