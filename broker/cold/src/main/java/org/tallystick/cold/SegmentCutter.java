@@ -60,7 +60,7 @@ final class SegmentCutter {
             long reached = draft.lastHeight();
             // This throws at a hole, and has it repaired.
             Optional<RawRange> next = local.read(partition, reached, settings.blockBytes());
-            if (next.isEmpty() || (!draft.isEmpty() && local.nextOnDisk(partition, reached) > reached + 1)) {
+            if (next.isEmpty() || (!draft.isEmpty() && local.wasReadFromCold(partition, reached + 1))) {
                 return;
             }
             draft.add(next.get());

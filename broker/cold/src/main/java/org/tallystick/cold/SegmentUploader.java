@@ -36,6 +36,9 @@ final class SegmentUploader {
     private long listAgainAtMillis;
     private @Nullable Waiting waiting;
 
+    /** The log's total when its last batch had been uploaded. Without it, what waits has to be read to be measured. */
+    private OptionalLong totalBytesUploaded = OptionalLong.empty();
+
     SegmentUploader(int partition, ColdParts parts) {
         this.partition = partition;
         this.parts = parts;
@@ -88,7 +91,10 @@ final class SegmentUploader {
     /** A segment whose time has come waits a little longer for a checkpoint, so that the resume point lies near its end. */
     private boolean isDue(LogSize size, ColdMoment now) {
         if (waiting == null) {
-            return true;
+            if (totalBytesUploaded.isEmpty()) {
+                return true;
+            }
+            waiting = new Waiting(now.millis(), totalBytesUploaded.getAsLong());
         }
         ColdSettings settings = parts.settings();
         long bytes = size.totalBytes() - waiting.totalBytesBefore;
@@ -119,6 +125,9 @@ final class SegmentUploader {
             return;
         }
         upload(cut);
+        if (cut.lastHeight() >= size.height()) {
+            totalBytesUploaded = OptionalLong.of(size.totalBytes());
+        }
         if (!hasResumePoint) {
             askForResumePoint();
         }
@@ -160,6 +169,7 @@ final class SegmentUploader {
 
     private void goOnAfter(long height) {
         uploadedHeight = height;
+        totalBytesUploaded = OptionalLong.empty();
         waiting = null;
     }
 

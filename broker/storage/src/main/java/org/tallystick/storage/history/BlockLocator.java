@@ -182,12 +182,14 @@ public final class BlockLocator {
         LogBounds bounds = storeState.bounds(partition);
         long from = Math.max(afterHeight, bounds.start().height()) + 1;
         try {
-            if (!bounds.holds(from) || archive.firstHeightFrom(partition, from) == from) {
+            if (!bounds.holds(from)
+                    || storeState.recentBlockHolding(partition, from).isPresent()
+                    || archive.firstHeightFrom(partition, from) == from) {
                 return from;
             }
             long recent = bounds.head().height() + 1;
             for (long low = from; low < recent; ) {
-                long middle = low == from ? from : (low + recent) >>> 1;
+                long middle = (low + recent) >>> 1;
                 boolean isRecent =
                         storeState.recentBlockHolding(partition, middle).isPresent();
                 recent = isRecent ? middle : recent;

@@ -78,7 +78,12 @@ public final class LocalLog implements TrimState {
         return blocks.nextOnDisk(partition, afterHeight);
     }
 
-    /** The same, among those that are not released. */
+    /** Whether a height that has just been read came from cold history. */
+    public boolean wasReadFromCold(int partition, long height) {
+        return blocks.isKnownToBeCold(partition, height);
+    }
+
+    /** Like {@link #nextOnDisk}, among those that are not released. */
     public long nextUnreleased(int partition, long afterHeight) {
         HeightSet safe = releasedIn(partition);
         long next = nextOnDisk(partition, afterHeight);
