@@ -1,6 +1,6 @@
 # Cheaper sealing
 
-**Problem.** Encrypted topics added 12 to 14% to the clients' CPU, where a tenth is allowed. Encryption was 12.7% of the clients' profile. **It is now about 11%, so the aim is still missed.**
+**Problem.** Encrypted topics added 12 to 14% to the clients' CPU, where a tenth is allowed. Encryption was 12.7% of the clients' profile. **Without the look-ups that were then removed, the last profile gives about 10.5%, which adds 12%. So the aim is still missed.**
 
 | Tried | Result | Kept |
 |---|---|---|

@@ -14,7 +14,7 @@ Every 2 s a subscriber replaces the `GroupAssignment` by compare-and-set. That r
 All saves go through `SavedPositions`, so starts, expiry, warnings and Kafka's commits have one implementation. `GroupMembership` has the argument why no two read one partition, and why a late save undoes nothing.
 
 **What it costs.** A heartbeat is two questions to a quorum, a fetch and a write. A save by any but the last writer reads and writes the whole table, and a subscriber that saved without pause would keep the others from ever getting a turn.
-So each pauses a quarter of a second for every other subscriber, and a group has at most 16. That limit is reasoned from the round trips on one site. The tests have three subscribers, and nothing was measured between sites.
+So each pauses a quarter of a second for every other subscriber, and a group has at most 16. In a test on one machine, 16 joined at once, lost their node, saw the topic grow from 8 partitions to 16, and had one each within 10 s. Nothing was measured between sites.
 
 **`--share` is an option,** because a second `tally subscribe --group` has always taken over at once and fenced the first. As a default, a script that restarts a killed reader would wait 10 s.
 

@@ -28,14 +28,14 @@ From a profile of the same shape, not encrypted.
 | A node's client threads and readers | Share | Clients | Share |
 |---|---|---|---|
 | `send`, `recv`, polling and waking | 33% | `send`, `recv`, polling and waking | 27% |
-| TLS, of which the cipher is a quarter | 15% | TLS | 8% |
+| TLS, of which the cipher is a fifth | 15% | TLS | 8% |
 | Handing a wave's batches to connections, and encoding them | 18% | Signing and tags | 12% |
 | Decoding, hashing and checking requests | 12% | Decoding and hashing | 9% |
 | Admission | 7% | Checking proofs, with shared signatures | 10% |
 | Reads for resends | 5% | The generator | 8% |
 | The store's own work, which a reader does if it comes first; the rest | 10% | The engine; the rest | 26% |
 
-No function of ours has over 1%. TLS and the engine are mostly first touches of a connection's cold state. Half of the node's part is the kernel and TLS, for 0.85 requests and 1.25 frames a message, so it cannot be halved while each client has its own connection and gets each wave at once.
+In the clients no function of ours has over 1%. TLS and the engine are mostly first touches of a connection's cold state. Half of the node's part is the kernel and TLS, for 0.85 requests and 1.25 frames a message, so it cannot be halved while each client has its own connection and gets each wave at once.
 Encoding a batch once for all its subscribers would gain nothing here: four subscribers on seven nodes means that a node seldom has two.
 
 ## Small changes

@@ -133,9 +133,9 @@ public final class GroupSubscriber implements AutoCloseable {
         return membership.started.copy();
     }
 
-    /** Those that it read at the last poll. */
+    /** Those that it read at the last poll, if it may still read them. */
     public Set<TopicPartition> partitions() {
-        return Set.copyOf(reading.keySet());
+        return membership.leases.cover(reading) ? Set.copyOf(reading.keySet()) : Set.of();
     }
 
     /** Like {@link Subscriber#isHeldUp}. It is also true while partitions are moving, or another subscriber of the group may have died. */

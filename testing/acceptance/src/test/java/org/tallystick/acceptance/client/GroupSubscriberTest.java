@@ -135,20 +135,44 @@ class GroupSubscriberTest {
                 cutOff.client.reconnect();
                 assertThatThrownBy(lateSave::join).hasMessageContaining("given its partitions to others");
                 assertThat(cutOff.subscriber.poll(Duration.ZERO)).isEmpty();
-                assertThat(successor
-                                .client
-                                .savedPositions("desk")
-                                .load()
-                                .join()
-                                .byPartition()
-                                .values())
-                        .extracting(Bookmarks.Bookmark::nextOffset)
-                        .containsExactly(2L);
+                assertThat(successor.client.savedPositions("desk").load().join().byPartition())
+                        .containsEntry(
+                                unsaved.topicPartition(),
+                                Bookmarks.Bookmark.at(successor.got.getLast().positionAfter(), ""));
             }
 
             publish("invoices", sent);
             pollUntil(() -> !cutOff.got.isEmpty(), () -> {}, cutOff);
             assertThat(textsOf(cutOff)).containsExactly(sent.getLast());
+        }
+    }
+
+    @Test
+    void theLargestGroupMissesNothingWhileItsTopicGrowsAndItsNodeIsDown() {
+        owner.createTopic("growing", 8).join();
+        var sent = new ArrayList<String>();
+        Runnable publish = () -> publish("growing", sent);
+        Reader[] all = Stream.generate(() -> new Reader("growing")).limit(16).toArray(Reader[]::new);
+        try {
+            all[0].subscriber.whenStarted().join();
+            pollUntil(() -> !textsOf(all).isEmpty(), publish, all);
+            exchange.node(0).kill();
+            owner.growTopic("growing", all.length).join();
+
+            pollUntil(
+                    () -> Stream.of(all).allMatch(reader -> reader.partitionCount() == 1 && !reader.got.isEmpty()),
+                    publish,
+                    all);
+            pollUntil(() -> textsOf(all).containsAll(sent), () -> {}, all);
+
+            try (var oneTooMany = new Reader("growing")) {
+                assertThatThrownBy(() -> oneTooMany.subscriber.poll(Duration.ofSeconds(60)))
+                        .hasMessageContaining("16 subscribers");
+            }
+        } finally {
+            Stream.of(all).forEach(reader -> reader.client.close());
+            exchange.node(0).start();
+            exchange.awaitCurrent(0);
         }
     }
 

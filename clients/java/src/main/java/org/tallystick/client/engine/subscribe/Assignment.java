@@ -15,6 +15,9 @@ final class Assignment {
     final Cursor cursor;
     final Fetcher fetcher;
 
+    /** That of the application's seek, which knows where reading began. Each reopening brings a new cursor. */
+    Cursor firstCursor;
+
     /** Where the application stands: after the last message or gap that it was given. */
     Start resumeAt;
 
@@ -72,6 +75,7 @@ final class Assignment {
     Assignment(TopicLayout topic, Cursor cursor, Fetcher fetcher, Start start) {
         this.topic = topic;
         this.cursor = cursor;
+        this.firstCursor = cursor;
         this.fetcher = fetcher;
         this.resumeAt = start;
     }

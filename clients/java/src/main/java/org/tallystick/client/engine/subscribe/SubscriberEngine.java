@@ -332,6 +332,7 @@ public final class SubscriberEngine {
     /** Goes back to what the application was last given, and has that proved again. */
     void reopen(Assignment assignment) {
         open(assignment.topic, assignment.cursor.name.partition(), assignment.resumeAt, RecoveryCheck::resume);
+        Objects.requireNonNull(assignments.get(assignment.cursor.name)).firstCursor = assignment.firstCursor;
     }
 
     /** A forged topic may claim another's partition IDs, and must not displace that. */
@@ -459,7 +460,7 @@ public final class SubscriberEngine {
     /** Where each partition that was sought to a position or a landmark began. */
     public List<Position> starts() {
         return assignments.values().stream()
-                .map(assignment -> assignment.cursor.origin())
+                .map(assignment -> assignment.firstCursor.origin())
                 .filter(Objects::nonNull)
                 .toList();
     }

@@ -233,6 +233,19 @@ class SubscribingTest {
         assertThat(app.changes).isEmpty();
     }
 
+    /** A reader saves its start, and so would skip the messages that it had fetched but not yet dealt with. */
+    @Test
+    void resumingAPartitionDoesNotMoveItsStart() {
+        subscriber.seek(FIRST, Start.earliest());
+        exchange.runUntil(() -> !app.messages.isEmpty());
+
+        for (int times = 0; times < 2; times++) {
+            subscriber.pause(FIRST);
+            subscriber.resume(FIRST);
+            assertThat(subscriber.starts()).extracting(Position::nextOffset).containsExactly(0L);
+        }
+    }
+
     @Test
     void aStalledSubscriberTakesNoMoreThanItsWindowAndBlamesNobody() {
         int[] delivered = {0};
