@@ -7,7 +7,8 @@ import { signedBytes, verifyEd25519 } from "./signature.js";
 import { Domain, H } from "./tree.js";
 import { type Bytes, hex, must, Reader, same, u8 } from "./wire.js";
 
-const MOST_EPOCHS = 1000;
+const MOST_EPOCHS = 2 ** 24 - 1;
+const NAMES_AN_EPOCH = 2 ** 30;
 const MOST_NODES = 1000;
 const MOST_ENACTMENT_BYTES = 131_072;
 const REASON = /^[\u0020-\u007e\u00a0-\u061b\u061d-\u1fff\u2070-\ud7ff]{0,500}$/;
@@ -26,6 +27,8 @@ export interface Charter {
 }
 
 export interface Setting {
+  /** The earliest that the verifier's own roster may be of. */
+  neededEpoch: number;
   changes: EpochProof[];
   charter: Charter | undefined;
 }
@@ -54,7 +57,10 @@ export function readEpochProof(reader: Reader): EpochProof {
 }
 
 export function readSetting(reader: Reader): Setting {
-  return { changes: reader.list(0, MOST_EPOCHS, readEpochProof), charter: reader.option(readCharter) };
+  const first = reader.u32();
+  const neededEpoch = Math.max(0, first - NAMES_AN_EPOCH);
+  must((neededEpoch || first) <= MOST_EPOCHS, "an epoch is out of range");
+  return { neededEpoch, changes: reader.times(neededEpoch ? 0 : first, readEpochProof), charter: reader.option(readCharter) };
 }
 
 function readSeatMotion(reader: Reader) {
@@ -91,9 +97,9 @@ function readEnactment(reader: Reader) {
 
 /** Rule 6. */
 function checkNewKeys(roster: Roster, motion: SeatMotion): void {
-  const used = new Set(roster.everyKey());
+  const used = new Set<string>();
   const claim = (key: Bytes) => {
-    must(!used.has(hex(key)), "a change brings back a key that has been used");
+    must(!used.has(hex(key)) && !roster.hasUsed(hex(key)), "a change brings back a key that has been used");
     used.add(hex(key));
   };
   const present = roster.holder(motion.member);
@@ -139,11 +145,10 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
 }
 
 /** The roster under which a file of this group is checked. */
-export function applySetting(known: Roster, { changes, charter }: Setting, group: number): Roster {
-  const needed = (changes[0]?.epoch ?? 0) - 1;
+export function applySetting(known: Roster, { neededEpoch: needed, changes, charter }: Setting, group: number): Roster {
   must(
     needed <= known.epoch,
-    `it takes a roster of epoch ${needed} or later to check, and this one is of epoch ${known.epoch}`,
+    `it takes a roster of epoch ${needed} or later to check, and this one is of epoch ${known.epoch}. Update the roster`,
   );
   const roster = changes.reduce(applyChange, known);
   const isFounding = group < roster.foundingGroups.length;

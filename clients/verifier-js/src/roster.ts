@@ -44,7 +44,14 @@ export class Roster {
     /** Entry i begins epoch i + 1. */
     readonly changes: Change[] = [],
     private readonly chartered?: { group: number; nodes: Keys[]; signedIn: number },
-  ) {}
+    /** Shared with the rosters that follow from this one: the first epoch in which any of them has each key. */
+    private readonly usedSince = new Map<string, number>(),
+  ) {
+    const last = changes.at(-1);
+    for (const key of last ? keysOf(last) : this.everyKey()) {
+      usedSince.set(key, Math.min(this.epoch, usedSince.get(key) ?? Infinity));
+    }
+  }
 
   get fingerprint(): string {
     return hex(this.exchange);
@@ -68,12 +75,13 @@ export class Roster {
   }
 
   withChange(change: Change): Roster {
-    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, [...this.changes, change]);
+    const changes = [...this.changes, change];
+    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, changes, undefined, this.usedSince);
   }
 
   withCharter(group: number, nodes: Keys[], signedIn: number): Roster {
     const chartered = { group, nodes, signedIn };
-    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, this.changes, chartered);
+    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, this.changes, chartered, this.usedSince);
   }
 
   holder(member: number, epoch = this.epoch): Member {
@@ -130,7 +138,15 @@ export class Roster {
 
   /** Every authority and signing key of the founding and the changes, in hexadecimal. */
   everyKey(): string[] {
-    const nodes = [...this.foundingGroups.flat(), ...this.changes.flatMap((change) => [...change.nodes.values()])];
-    return [...this.everyHolder().map((holder) => holder.authorityKey), ...nodes.map((node) => node.signing)].map(hex);
+    const first = [...this.founders.map((member) => member.authorityKey), ...this.foundingGroups.flat().map((node) => node.signing)];
+    return [...first.map(hex), ...this.changes.flatMap(keysOf)];
   }
+
+  hasUsed(key: string): boolean {
+    return (this.usedSince.get(key) ?? Infinity) <= this.epoch && this.everyKey().includes(key);
+  }
+}
+
+function keysOf({ holder, nodes }: Change): string[] {
+  return [holder.authorityKey, ...[...nodes.values()].map((node) => node.signing)].map(hex);
 }

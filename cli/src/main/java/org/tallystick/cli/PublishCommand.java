@@ -54,6 +54,9 @@ final class PublishCommand implements Callable<Integer> {
             description = "Save each message's receipt as DIR/TOPIC-PARTITION-OFFSET.receipt. None is ever replaced.")
     private @Nullable Path receipts;
 
+    @Mixin
+    private ReceiptSize receiptSize = new ReceiptSize();
+
     @Option(names = "--whole", description = "Publish all of stdin as one message, byte for byte.")
     private boolean isWhole;
 
@@ -174,7 +177,7 @@ final class PublishCommand implements Callable<Integer> {
                 Receipt receipt = next.get().join();
                 acknowledged++;
                 if (folder != null) {
-                    folder.save(receipt);
+                    folder.save(receiptSize.applyTo(receipt));
                     // Stdin may now be silent for days.
                     if (outcomes.isEmpty()) {
                         folder.sync();

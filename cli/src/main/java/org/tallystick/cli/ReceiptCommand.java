@@ -8,7 +8,6 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.SyncedFiles;
-import org.tallystick.ledger.proof.InvalidProofException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,19 +27,14 @@ final class ReceiptCommand implements Callable<Integer> {
     @Option(names = "--out", paramLabel = "FILE", required = true)
     private Path out = Path.of("");
 
-    // Off by default, because the file then grows with every change of the roster. It gains a receipt that any copy of
-    // the
-    // roster can check. Turn it on for someone whose copy may be old. See journal/level-2-fields.md.
-    @Option(
-            names = "--stand-alone",
-            description = "Include every change of the roster, so that the founding one is enough to check it.")
-    private boolean standsAlone;
+    @Mixin
+    private ReceiptSize size = new ReceiptSize();
 
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
 
     @Override
-    public Integer call() throws IOException, InvalidProofException {
+    public Integer call() throws IOException {
         try (TallyClient client = profile.connect()) {
             TopicArguments.find(client, topic, partition);
             var place = new TopicPartition(topic, partition);
@@ -50,7 +44,7 @@ final class ReceiptCommand implements Callable<Integer> {
                         + span.start().nextOffset() + ", and its next message will get "
                         + span.end().nextOffset() + ".");
             });
-            SyncedFiles.create(out, (standsAlone ? receipt.standingAlone(client.roster()) : receipt).encode());
+            SyncedFiles.create(out, size.applyTo(receipt).encode());
             System.out.println("Wrote " + out + ". Check it with `tally verify`.");
             return 0;
         }

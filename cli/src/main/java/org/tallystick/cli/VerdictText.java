@@ -136,7 +136,8 @@ final class VerdictText {
                             .rosterProof()
                             .verifierFor(roster, verified.group())
                             .signersOf(
-                                    verified.group(), verified.proof().batch().certificate()));
+                                    verified.proof().batch().header(),
+                                    verified.proof().batch().certificate()));
         } catch (InvalidProofException e) {
             throw new IllegalStateException("A receipt that was valid no longer is", e);
         }

@@ -189,7 +189,7 @@ final class LeakedKeys {
     void restartEmptyAfter(RecoveryBases bases) {
         for (int member = 0; member < MEMBERS; member++) {
             long counter =
-                    Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1);
+                    Statement.Progress.counterAt(exchange.roster.keyNumber(GROUP, member), exchange.wallMillis() + 1);
             exchange.start(
                     GROUP,
                     member,
@@ -224,7 +224,7 @@ final class LeakedKeys {
         }
         into.finish();
         journal.add(new JournalRecord.Counter(
-                Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1)));
+                Statement.Progress.counterAt(exchange.roster.keyNumber(GROUP, member), exchange.wallMillis() + 1)));
         return journal;
     }
 

@@ -136,7 +136,7 @@ class LostRekeyCheckpointTest {
     }
 
     private long counterOf(int member) {
-        return Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1);
+        return Statement.Progress.counterAt(exchange.roster.keyNumber(GROUP, member), exchange.wallMillis() + 1);
     }
 
     private List<Envelope> signedWithAllHeldKeys(Statement statement) {

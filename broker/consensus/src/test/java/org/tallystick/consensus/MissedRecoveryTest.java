@@ -73,7 +73,8 @@ class MissedRecoveryTest {
     /** The journal gets what enacting adds to it. Those who are heard first lack the signatures, as after an upgrade. */
     private void recoverFromAnEmptyDisk(int member) {
         var bases = new RecoveryBases(1, List.of(), List.of(), 0, exchange.roster.epoch());
-        long counter = Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1);
+        long counter =
+                Statement.Progress.counterAt(exchange.roster.keyNumber(GROUP, member), exchange.wallMillis() + 1);
         exchange.start(
                 GROUP,
                 member,

@@ -99,7 +99,7 @@ class RivalLockInAReportTest {
         exchange.network = (_, _, sent) -> !(sent instanceof Proposal);
         for (int member = 0; member < MEMBERS; member++) {
             long counter =
-                    Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1);
+                    Statement.Progress.counterAt(exchange.roster.keyNumber(GROUP, member), exchange.wallMillis() + 1);
             var journal = new ArrayList<JournalRecord>();
             journal.add(exchange.enacted(GROUP, counter, bases));
             journal.add(new JournalRecord.Counter(counter));

@@ -68,7 +68,7 @@ public final class Core {
         this.peers = peers;
         var eligibility = new Eligibility(seat, recovered.recovery());
         var groupCommit = new GroupCommit(
-                boot, recovered.counter(), recovered.starts(), seat.roster().keyEpoch(seat.groupId(), seat.member()));
+                boot, recovered.counter(), recovered.starts(), seat.roster().keyNumber(seat.groupId(), seat.member()));
         var holdings = new Holdings(seat.size(), listener::onAbandoned);
         epochs = new Epochs(seat, effects);
         shared = new Partition.Shared(

@@ -18,7 +18,7 @@ import org.tallystick.ledger.proof.QuorumProof;
 public final class GroupCommit {
 
     private final long boot;
-    private final int keyEpoch;
+    private final int keyNumber;
     private final List<Round> voting = new ArrayList<>();
     private final List<Statement> statements = new ArrayList<>();
     private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
@@ -39,11 +39,11 @@ public final class GroupCommit {
     private long flushingBytes;
     private boolean isFlushing;
 
-    GroupCommit(long boot, long counter, JournalRecord.Starts starts, int keyEpoch) {
+    GroupCommit(long boot, long counter, JournalRecord.Starts starts, int keyNumber) {
         this.boot = boot;
         this.counter = counter;
         this.starts = starts;
-        this.keyEpoch = keyEpoch;
+        this.keyNumber = keyNumber;
     }
 
     void recordHeld(Slot slot) {
@@ -184,7 +184,7 @@ public final class GroupCommit {
             signingFlush = flushesDone + 1;
             // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one
             // (P7).
-            raiseCounter(Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis)));
+            raiseCounter(Math.max(counter + 1, Statement.Progress.counterAt(keyNumber, wallMillis)));
             numberThisStart(recovery);
         }
         witnessed.values().forEach(progress -> records.add(new JournalRecord.Witnessed(progress)));

@@ -114,8 +114,8 @@ public sealed interface Statement extends Encodable {
             return (counter >> RANGE_BITS << RANGE_BITS) + ((long) recovery << STARTS_BITS);
         }
 
-        public static long counterAt(int keyEpoch, long wallMillis) {
-            return ((long) keyEpoch << RANGE_BITS) + Math.clamp(wallMillis, 0, LATEST_MILLIS) * 1000;
+        public static long counterAt(int keyNumber, long wallMillis) {
+            return ((long) keyNumber << RANGE_BITS) + Math.clamp(wallMillis, 0, LATEST_MILLIS) * 1000;
         }
 
         /** The time that a counter from {@link #counterAt} stands for. */
@@ -134,7 +134,7 @@ public sealed interface Statement extends Encodable {
         }
 
         public boolean suits(KeyPeriod key) {
-            return Math.max(counter, start) >> RANGE_BITS <= key.from();
+            return Math.max(counter, start) >> RANGE_BITS <= key.number();
         }
 
         @Override

@@ -86,14 +86,14 @@ public final class StoppedReplica {
                             + " has reported for a later one. Agree with the other members on a number of at least "
                             + (used + 1) + ".");
         }
-        int keyEpoch = seat.roster().keyEpoch(seat.groupId(), seat.member());
+        int keyNumber = seat.roster().keyNumber(seat.groupId(), seat.member());
         // A report that was made under an outdated roster has a counter below all that the node's present key has
         // signed.
         boolean isRepeated =
-                number == status.reportedFor() && status.reportCounter() >= Statement.Progress.counterAt(keyEpoch, 0);
+                number == status.reportedFor() && status.reportCounter() >= Statement.Progress.counterAt(keyNumber, 0);
         long reportCounter = isRepeated
                 ? status.reportCounter()
-                : Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis));
+                : Math.max(counter + 1, Statement.Progress.counterAt(keyNumber, wallMillis));
         List<NodeReport.Claim> claims = partitions.stream()
                 .filter(stored -> stored.lock() != null)
                 .map(this::claimOf)

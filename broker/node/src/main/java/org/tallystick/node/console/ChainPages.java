@@ -104,7 +104,7 @@ final class ChainPages {
         if (latest.epoch() > header.epoch()) {
             try {
                 List<String> signers =
-                        new Verifier(latest, new SignatureCache(1)).signersOf(header.group(), range.certificate());
+                        new Verifier(latest, new SignatureCache(1)).signersOf(header, range.certificate());
                 for (int i = 0; i < signers.size(); i++) {
                     names.set(range.certificate().votes().get(i).signer(), signers.get(i));
                 }

@@ -27,7 +27,6 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.trust.Provenance;
 import org.tallystick.ledger.trust.RosterProof;
 
@@ -151,7 +150,7 @@ public record Receipt(
 
     /** The later of that roster and the one that the receipt proves. */
     public Roster latestRoster(Roster known) throws InvalidProofException {
-        return EpochProof.extend(known, provenance.rosterProof().changes());
+        return provenance.rosterProof().extend(known);
     }
 
     /**
@@ -192,7 +191,7 @@ public record Receipt(
         return new Findings(
                 isSignedIn(verifier.roster()),
                 isConclusiveFor(verifier),
-                verifier.signersOf(group(), proof.batch().certificate()));
+                verifier.signersOf(proof.batch().header(), proof.batch().certificate()));
     }
 
     private Findings signed(Roster roster) throws InvalidProofException {
@@ -202,15 +201,25 @@ public record Receipt(
     }
 
     /**
-     * The same receipt with every change of the roster, so that the founding roster is enough to check it. Otherwise it has only the latest.
+     * The same receipt without the roster's changes, which take about 2 KB each. It names their last epoch instead, and so takes a
+     * roster that is no older to check.
+     */
+    public Receipt small() {
+        return with(provenance.rosterProof().withoutChanges());
+    }
+
+    /**
+     * Undoes {@link #small}, so that the founding roster is enough again.
      *
      * @param roster one under which it verifies
      */
     public Receipt standingAlone(Roster roster) throws InvalidProofException {
-        var whole = new RosterProof(
-                EpochProof.chainOf(latestRoster(roster)),
-                provenance.rosterProof().charter());
-        return new Receipt(new Provenance(whole, provenance.proof()), record, path, proof, messageKey);
+        return with(
+                RosterProof.of(latestRoster(roster), provenance.rosterProof().charter()));
+    }
+
+    private Receipt with(RosterProof keys) {
+        return new Receipt(new Provenance(keys, provenance.proof()), record, path, proof, messageKey);
     }
 
     /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */

@@ -65,14 +65,15 @@ public final class ProofFiles {
 
     private static FileVerdict checkReceipt(byte[] file, Roster roster) throws InvalidProofException {
         Receipt receipt;
+        Roster latest;
         Receipt.Findings findings;
         try {
             receipt = Receipt.decode(file);
-            findings = receipt.examine(roster);
+            latest = receipt.latestRoster(roster);
+            findings = receipt.examine(latest);
         } catch (MalformedException e) {
             throw InvalidProofException.unreadable(" or is not a receipt", e);
         }
-        Roster latest = receipt.latestRoster(roster);
         return findings.isSigned()
                 ? new FileVerdict.OfReceipt(receipt, latest, findings.isConclusive())
                 : new FileVerdict.OfUnsignedReceipt(receipt, latest, findings.isConclusive());

@@ -6,26 +6,25 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.proof.InvalidProofException;
 
-/** A receipt carries only the roster's latest changes. */
+/** A receipt stands alone, and a small one takes a roster that is up to date. */
 class ReceiptSizeTest {
     private final ProofFactory exchange = ProofFactory.ofSeven();
 
     @Test
-    void itStopsGrowingAndSaysWhichRosterItNeeds() throws InvalidProofException {
-        int bytesAfterEight = receiptInEpoch(8).encode().length;
-        assertThat(check(receiptInEpoch(8), 0).isValid()).isTrue();
+    void aSmallOneDoesNotGrowAndSaysWhichRosterItNeeds() throws InvalidProofException {
+        int bytesAtFirst = receiptInEpoch(0).encode().length;
 
-        Receipt receipt = receiptInEpoch(40);
+        Receipt whole = receiptInEpoch(1100);
+        Receipt small = whole.small();
 
-        assertThat(receipt.encode()).hasSizeLessThan(bytesAfterEight + 100);
-        assertThat(check(receipt, 32).isValid()).isTrue();
-        assertThat(check(receipt, 40).isValid()).isTrue();
-        assertThat(check(receipt, 31)).isInstanceOfSatisfying(FileVerdict.Invalid.class, invalid -> {
-            assertThat(invalid.reason()).contains("a roster of epoch 32 or later");
+        assertThat(small.encode()).hasSizeLessThan(bytesAtFirst + 100);
+        assertThat(check(small, 1100).isValid()).isTrue();
+        assertThat(check(small, 1099)).isInstanceOfSatisfying(FileVerdict.Invalid.class, invalid -> {
+            assertThat(invalid.reason()).contains("a roster of epoch 1100 or later", "Update the roster");
             assertThat(invalid.mayBeSound()).isTrue();
         });
-        assertThat(check(receipt.standingAlone(exchange.roster.asOf(32)), 0).fields())
-                .isEqualTo(check(receipt, 40).fields());
+        assertThat(check(whole, 0).fields()).isEqualTo(check(small, 1100).fields());
+        assertThat(small.standingAlone(exchange.roster)).isEqualTo(whole);
     }
 
     private Receipt receiptInEpoch(int epoch) throws InvalidProofException {
@@ -33,9 +32,8 @@ class ReceiptSizeTest {
             int member = exchange.roster.epoch() % 7;
             exchange.changeSeat(member, exchange.roster.memberName(member));
         }
-        Receipt whole = exchange.receipt(
+        return exchange.receipt(
                 exchange.certified(exchange.batch(exchange.genesis(ProofFactory.PARTITION), "Pay 200")));
-        return new Receipt(whole.provenance().recent(), whole.record(), whole.path(), whole.proof());
     }
 
     private FileVerdict check(Receipt receipt, int rosterEpoch) {

@@ -265,6 +265,8 @@ final class ReceiptVectors extends ProofVector.Maker {
         valid("after-changes", fresh.encode(), "'conclusive':true");
         valid("changes-known-already", fresh.encode(), later.roster, "'conclusive':true");
         valid("older-than-the-roster", receipt.encode(), later.roster, "'conclusive':true");
+        valid("small", fresh.small().encode(), later.roster, "'conclusive':true");
+        invalid("small-with-an-old-roster", fresh.small().encode(), "Update the roster");
         invalid("changes-missing", with(fresh, null, List.of()), "later epoch");
         invalid("change-skipped", with(fresh, null, List.of(chain.get(0), chain.get(2))), "missing");
         Batch ofEpochThree = later.batch(genesis, "Signed by a thief");

@@ -7,6 +7,8 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -19,9 +21,17 @@ import org.tallystick.ledger.roster.SeatChange;
 public record ChangeSeat(SeatChange change) implements Change {
     static final int TYPE = 32;
 
+    /** A proposal for a later one was malformed there, and so took no number. */
+    private static final int LAST_EPOCH_OF_FIRST_LEVEL = 1000;
+
     @Override
     public String subject() {
         return "the roster";
+    }
+
+    @Override
+    public int level() {
+        return change.epoch() > LAST_EPOCH_OF_FIRST_LEVEL ? FormatLevel.SECOND : FormatLevel.FIRST;
     }
 
     @Override
@@ -43,13 +53,17 @@ public record ChangeSeat(SeatChange change) implements Change {
                 .anyMatch(node -> node.group() >= roster.groups().size())) {
             return "it names a group that the exchange does not have";
         }
-        long newKeys = change.nodes().stream()
+        List<Integer> rekeyed = change.nodes().stream()
                 .filter(node -> !node.entry()
                         .keys()
                         .equals(roster.group(node.group()).node(change.member()).keys()))
-                .count();
+                .map(SeatChange.Node::group)
+                .toList();
+        if (rekeyed.stream().anyMatch(group -> roster.keyNumber(group, change.member()) == KeyPeriod.LAST_NUMBER)) {
+            return "one of its nodes has had as many keys as a node can have";
+        }
         boolean isNewMember = !change.holder().name().equals(roster.memberName(change.member()));
-        return isNewMember && newKeys < roster.groups().size()
+        return isNewMember && rekeyed.size() < roster.groups().size()
                 ? "a new member needs a node of its own in every group"
                 : null;
     }

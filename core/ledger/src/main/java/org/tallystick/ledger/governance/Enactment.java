@@ -107,17 +107,19 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
         var enactment =
                 ByteReader.decode(batch.slices().get(0).records().toList().get(0), Enactment::read);
         require(batch.header().epoch() == roster.epoch(), "the enactment's batch is of another epoch");
+
         String objection = enactment.objectionIn(roster, batch.header().timeMillis());
         if (objection != null) {
             throw new MalformedException(objection);
         }
-        return roster.with(new Amendment(enactment.change(), batch.height(), followsARecovery, proof));
+        return roster.with(
+                new Amendment(enactment.change(), batch.height(), batch.header().level(), followsARecovery, proof));
     }
 
     /** Why it would have no effect in a batch of that time, or null if it would have one. */
     public @Nullable String objectionIn(Roster roster, long timeMillis) {
         try {
-            roster.with(new Amendment(change(), 0, null));
+            roster.requireProvable(change());
         } catch (MalformedException e) {
             return e.getMessage();
         }

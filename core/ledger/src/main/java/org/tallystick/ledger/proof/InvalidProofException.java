@@ -39,7 +39,7 @@ public final class InvalidProofException extends Exception {
     public static InvalidProofException needsRoster(int epoch, int knownEpoch) {
         return new InvalidProofException(
                 "it takes a roster of epoch " + epoch + " or later to check, and this one is of epoch " + knownEpoch
-                        + ". Run `tally roster update`, or get a later copy with the same fingerprint",
+                        + ". Update the roster with `tally roster update`, or get a later copy with the same fingerprint",
                 Kind.MAY_BE_SOUND);
     }
 

@@ -90,12 +90,17 @@ public final class Verifier {
 
     /** Checks one of the proof's votes, whether or not they make a quorum. Returns its key, which may be a retired one. */
     public KeyPeriod verifyVote(int group, QuorumProof proof, int index) throws InvalidProofException {
+        return verifyVote(group, proof, index, roster.epoch());
+    }
+
+    private KeyPeriod verifyVote(int group, QuorumProof proof, int index, int likelyEpoch)
+            throws InvalidProofException {
         MerklePath path = proof.path();
         SignedVote vote = proof.votes().get(index);
         check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");
         check(vote.leaves().contains(path.index()), "a vote leaves this batch out");
         var bundle = new BundleId(path.rootFrom(proof.leaf().hashAt(path.index())), path.size());
-        return signatureChecks.verifyVote(group, proof.phase(), bundle, vote, roster.epoch());
+        return signatureChecks.verifyVote(group, proof.phase(), bundle, vote, likelyEpoch);
     }
 
     /** The member that brought this node key. A successor answers for none that its predecessor has kept. */
@@ -106,11 +111,15 @@ public final class Verifier {
                 : roster.seatHistory().holderIn(key.from(), member).name();
     }
 
-    /** The names of the members whose keys made the proof's votes, in the order of the votes. */
-    public List<String> signersOf(int group, QuorumProof proof) throws InvalidProofException {
+    /** The names of the members whose keys made the votes of a certificate that covers this header, in their order. */
+    public List<String> signersOf(BatchHeader header, QuorumProof proof) throws InvalidProofException {
+        int group = header.group();
         var names = new ArrayList<String>();
         for (int i = 0; i < proof.votes().size(); i++) {
-            names.add(ownerOf(group, verifyVote(group, proof, i), proof.votes().signer(i)));
+            names.add(ownerOf(
+                    group,
+                    verifyVote(group, proof, i, header.epoch()),
+                    proof.votes().signer(i)));
         }
         return names;
     }

@@ -9,6 +9,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 
 /**
@@ -19,6 +20,9 @@ import org.tallystick.ledger.crypto.SignaturePurpose;
  */
 public record Charter(int number, Group group, List<Signature> signatures) implements Encodable {
     private static final int MAX_NUMBER = 0xffff;
+
+    /** Every file of an added group carries the same signatures. */
+    private static final SignatureCache CHECKED = new SignatureCache(1024);
 
     public Charter {
         signatures = List.copyOf(signatures);
@@ -41,7 +45,8 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
 
     /** The members of the epoch in which it was signed, whose nodes it lists. */
     public Optional<List<Member>> signersIn(Roster roster) {
-        return IntStream.rangeClosed(0, roster.epoch())
+        return roster.seatHistory()
+                .epochsOfNewHolders()
                 .mapToObj(roster.seatHistory()::membersIn)
                 .distinct()
                 .filter(members -> isSignedBy(members, roster.exchange()))
@@ -53,7 +58,8 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
         return group.size() == members.size()
                 && signatures.size() == members.size()
                 && IntStream.range(0, members.size())
-                        .allMatch(member -> members.get(member).authority().verifies(message, signatures.get(member)));
+                        .allMatch(member ->
+                                CHECKED.verifies(members.get(member).authority(), message, signatures.get(member)));
     }
 
     public static Charter read(ByteReader in) {

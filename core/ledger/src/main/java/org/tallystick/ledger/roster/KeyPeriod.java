@@ -2,9 +2,22 @@ package org.tallystick.ledger.roster;
 
 import org.tallystick.ledger.crypto.VerifyingKey;
 
-/** A node's signing key, and the first and last epoch in which the roster listed it. */
-public record KeyPeriod(VerifyingKey key, int from, int through) {
+/**
+ * A node's signing key, and the first and last epoch in which the roster listed it.
+ *
+ * @param number picks the range of the counters that it signs. It is one more than that of the node's key before it, so other nodes'
+ *     changes use up no range. A key that came in at level 1 has its first epoch
+ */
+public record KeyPeriod(VerifyingKey key, int from, int through, int number) {
+    /** A counter has no room for further ranges. */
+    public static final int LAST_NUMBER = 1023;
+
     static final int UNENDED = Integer.MAX_VALUE;
+
+    /** For the key that a node was founded or chartered with. */
+    static KeyPeriod first(VerifyingKey key) {
+        return new KeyPeriod(key, 0, UNENDED, 0);
+    }
 
     public boolean isCurrent() {
         return through == UNENDED;

@@ -35,7 +35,7 @@ public final class Roster {
     }
 
     private Roster(Digest exchange, String name, int diskGib, List<Member> members, List<Group> groups) {
-        this(exchange, name, diskGib, new SeatHistory(members, List.of()), groups, List.of());
+        this(exchange, name, diskGib, new SeatHistory(members), groups, List.of());
         require(
                 diskGib == NO_DISK_STATED || (diskGib >= MIN_DISK_GIB && diskGib <= MAX_DISK_GIB),
                 "a node's disk must be from 8 GiB to 16,384 TiB");
@@ -46,7 +46,7 @@ public final class Roster {
                 "two members have the same name");
         groups.forEach(group -> require(group.size() == members.size(), "a group needs exactly one node per member"));
         require(
-                seatHistory.keysWith(groups).size() == members.size() * (1 + groups.size()),
+                seatHistory.firstKeysWith(groups).size() == members.size() * (1 + groups.size()),
                 "a key appears twice in the roster");
     }
 
@@ -96,10 +96,7 @@ public final class Roster {
         List<Group> grown =
                 Stream.concat(firstGroups.stream(), Stream.of(charter.group())).toList();
         require(
-                new SeatHistory(seatHistory.founders(), List.of())
-                                .keysWith(grown)
-                                .size()
-                        == members.size() * (1 + grown.size()),
+                seatHistory.firstKeysWith(grown).size() == members.size() * (1 + grown.size()),
                 "a key appears twice in the roster");
         return new Roster(
                 exchange,
@@ -116,8 +113,13 @@ public final class Roster {
      * @throws MalformedException if it is not the next, or brings back a key or a name
      */
     public Roster with(Amendment amendment) {
-        seatHistory.requireNext(amendment.change(), firstGroups.subList(0, foundingGroups()));
+        requireProvable(amendment.change());
         return new Roster(exchange, name, diskGib, seatHistory.with(amendment), firstGroups, charters);
+    }
+
+    /** @throws MalformedException if {@link #with(Amendment)} would */
+    public void requireProvable(SeatChange change) {
+        seatHistory.requireNext(change, firstGroups.subList(0, foundingGroups()));
     }
 
     /** @throws MalformedException if the change would not be allowed in view of all the groups */
@@ -143,9 +145,7 @@ public final class Roster {
 
     /** As it was in that epoch, but with all the groups. */
     public Roster asOf(int epoch) {
-        var then =
-                new SeatHistory(seatHistory.founders(), seatHistory.amendments().subList(0, epoch));
-        return new Roster(exchange, name, diskGib, then, firstGroups, charters);
+        return new Roster(exchange, name, diskGib, seatHistory.asOf(epoch), firstGroups, charters);
     }
 
     /** Without the groups that were added later, and without any change. */
@@ -217,6 +217,11 @@ public final class Roster {
     /** The epoch in which the node's present key came in. */
     public int keyEpoch(int group, int member) {
         return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).from();
+    }
+
+    /** The {@link KeyPeriod#number} of the node's present key. */
+    public int keyNumber(int group, int member) {
+        return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).number();
     }
 
     /** The seat's present holder. For anything that is in a log, use {@link #memberNameIn}. */

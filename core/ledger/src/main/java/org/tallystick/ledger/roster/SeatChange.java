@@ -17,8 +17,8 @@ import org.tallystick.ledger.codec.Encodable;
  */
 public record SeatChange(int epoch, int member, Member holder, boolean keepsCredentials, List<Node> nodes)
         implements Encodable {
-    /** Every verifier may have to check the whole chain of them. */
-    public static final int MAX_EPOCH = 1000;
+    /** All that a batch's header has room for. */
+    public static final int MAX_EPOCH = (1 << 24) - 1;
 
     private static final int MAX_NODES = 1000;
 
@@ -35,7 +35,7 @@ public record SeatChange(int epoch, int member, Member holder, boolean keepsCred
 
     public SeatChange {
         nodes = List.copyOf(nodes);
-        require(epoch >= 1 && epoch <= MAX_EPOCH, "a roster can change 1,000 times at most");
+        require(epoch >= 1 && epoch <= MAX_EPOCH, "an epoch is out of range");
         for (int i = 1; i < nodes.size(); i++) {
             require(
                     nodes.get(i - 1).group() < nodes.get(i).group(),

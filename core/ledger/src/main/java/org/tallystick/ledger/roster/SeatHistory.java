@@ -3,19 +3,108 @@ package org.tallystick.ledger.roster;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.VerifyingKey;
 
-/** Who has held each seat since the founding, and with which keys. A later group's first nodes are given by the caller. */
-public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
-    public SeatHistory {
-        founders = List.copyOf(founders);
-        amendments = List.copyOf(amendments);
+/**
+ * Who has held each seat since the founding, and with which keys. A later group's first nodes are given by the caller. It never changes,
+ * and shares its indexes with the history before it, so neither a further change nor a look-up goes through all the earlier ones.
+ */
+public final class SeatHistory {
+    /**
+     * @param holders those of its changes that bring another holder or void its credentials, oldest first
+     * @param nodes by group, the last change of its node there
+     */
+    private record SeatChanges(List<SeatChange> holders, Map<Integer, NodeHistory> nodes) {}
+
+    private final List<Member> founders;
+    private final List<Amendment> amendments;
+    private final List<SeatChanges> seats;
+    private final Digest digest;
+    private final long proofBytes;
+
+    /** The first epoch in which any history that shares this map has named each key. One that is not here by this epoch is surely new. */
+    private final Map<VerifyingKey, Integer> namedSince;
+
+    SeatHistory(List<Member> founders) {
+        this.founders = List.copyOf(founders);
+        amendments = List.of();
+        seats = Collections.nCopies(founders.size(), new SeatChanges(List.of(), Map.of()));
+        digest = Accumulator.EMPTY_ROOT;
+        proofBytes = 0;
+        namedSince = new ConcurrentHashMap<>(0);
+    }
+
+    /** @param amendments those of the history before, and one more */
+    private SeatHistory(SeatHistory before, List<Amendment> amendments) {
+        Amendment last = amendments.get(before.epoch());
+        SeatChange change = last.change();
+        this.founders = before.founders;
+        this.amendments = amendments;
+        digest = MerkleTree.leafHash(
+                out -> out.put(before.digest).i64(last.height()).put(change));
+        proofBytes =
+                before.proofBytes + (last.proof() == null ? 0 : last.proof().encode().length);
+        namedSince = before.namedSince;
+        keysOf(change).forEach(key -> namedSince.merge(key, change.epoch(), Math::min));
+
+        SeatChanges seat = before.seats.get(change.member());
+        var nodes = new HashMap<>(seat.nodes);
+        for (SeatChange.Node node : change.nodes()) {
+            nodes.put(node.group(), new NodeHistory(nodes.get(node.group()), node.entry(), last));
+        }
+        boolean keepsHolder =
+                change.keepsCredentials() && change.holder().equals(before.holderIn(before.epoch(), change.member()));
+        seats = new ArrayList<>(before.seats);
+        seats.set(
+                change.member(), new SeatChanges(keepsHolder ? seat.holders : followedBy(seat.holders, change), nodes));
+    }
+
+    private static <T> List<T> followedBy(List<T> earlier, T next) {
+        var all = new ArrayList<T>(earlier.size() + 1);
+        all.addAll(earlier);
+        all.add(next);
+        return Collections.unmodifiableList(all);
+    }
+
+    SeatHistory with(Amendment next) {
+        return new SeatHistory(this, followedBy(amendments, next));
+    }
+
+    SeatHistory asOf(int epoch) {
+        SeatHistory then = epoch == epoch() ? this : new SeatHistory(founders);
+        while (then.epoch() < epoch) {
+            then = new SeatHistory(then, amendments.subList(0, then.epoch() + 1));
+        }
+        return then;
+    }
+
+    public List<Member> founders() {
+        return founders;
+    }
+
+    public List<Amendment> amendments() {
+        return amendments;
+    }
+
+    /** What the proofs of all its changes take in a file. */
+    public long proofBytes() {
+        return proofBytes;
     }
 
     public int epoch() {
@@ -46,20 +135,26 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
     }
 
     public List<Member> membersIn(int epoch) {
-        var members = new ArrayList<>(founders);
-        amendments
-                .subList(0, epoch)
-                .forEach(next ->
-                        members.set(next.change().member(), next.change().holder()));
-        return List.copyOf(members);
+        return IntStream.range(0, founders.size())
+                .mapToObj(member -> holderIn(epoch, member))
+                .toList();
+    }
+
+    /** In order, from epoch 0. The members of any other epoch are those of the one before it. */
+    IntStream epochsOfNewHolders() {
+        return IntStream.concat(
+                        IntStream.of(0),
+                        seats.stream().flatMap(seat -> seat.holders.stream()).mapToInt(SeatChange::epoch))
+                .sorted();
     }
 
     /** Who held the seat in that epoch. */
     public Member holderIn(int epoch, int member) {
-        for (int i = epoch - 1; i >= 0; i--) {
-            SeatChange change = amendments.get(i).change();
-            if (change.member() == member) {
-                return change.holder();
+        Objects.checkIndex(epoch, epoch() + 1);
+        List<SeatChange> holders = seats.get(member).holders;
+        for (int i = holders.size() - 1; i >= 0; i--) {
+            if (holders.get(i).epoch() <= epoch) {
+                return holders.get(i).holder();
             }
         }
         return founders.get(member);
@@ -91,7 +186,7 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
 
     private List<VerifyingKey> authorities(int member, int epoch, boolean takesAll) {
         var keys = new ArrayList<>(List.of(founders.get(member).authority()));
-        for (SeatChange change : changesOf(member)) {
+        for (SeatChange change : seats.get(member).holders) {
             if (change.epoch() > epoch) {
                 break;
             }
@@ -107,56 +202,44 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
 
     /** The keys of one node, newest first. */
     public List<KeyPeriod> keyPeriods(int group, int member, NodeEntry first) {
-        var keyPeriods = new ArrayList<KeyPeriod>(1);
-        VerifyingKey key = first.keys().signing();
-        int from = 0;
-        for (SeatChange change : changesOf(member)) {
-            NodeEntry next = change.nodeIn(group);
-            if (next != null && !next.keys().signing().equals(key)) {
-                keyPeriods.add(0, new KeyPeriod(key, from, change.epoch() - 1));
-                key = next.keys().signing();
-                from = change.epoch();
-            }
-        }
-        keyPeriods.add(0, new KeyPeriod(key, from, KeyPeriod.UNENDED));
-        return keyPeriods;
+        NodeHistory changed = seats.get(member).nodes.get(group);
+        return changed == null
+                ? List.of(KeyPeriod.first(first.keys().signing()))
+                : changed.keyPeriods(first.keys().signing());
     }
 
     /** The group as it is now. */
     Group amend(int group, Group first) {
         var nodes = new ArrayList<>(first.nodes());
-        for (Amendment amendment : amendments) {
-            NodeEntry next = amendment.change().nodeIn(group);
-            if (next != null) {
-                nodes.set(amendment.change().member(), next);
+        for (int member = 0; member < seats.size(); member++) {
+            NodeHistory changed = seats.get(member).nodes.get(group);
+            if (changed != null) {
+                nodes.set(member, changed.entry);
             }
         }
         return nodes.equals(first.nodes()) ? first : new Group(nodes);
     }
 
-    private List<SeatChange> changesOf(int member) {
-        return amendments.isEmpty()
-                ? List.of()
-                : amendments.stream()
-                        .map(Amendment::change)
-                        .filter(change -> change.member() == member)
-                        .toList();
-    }
-
-    /** Every signing key that these groups or any change have ever named. */
-    Set<VerifyingKey> keysWith(List<Group> firstGroups) {
+    /** The founders' authority keys, and the signing keys of these groups. */
+    Set<VerifyingKey> firstKeysWith(List<Group> firstGroups) {
         var keys = new HashSet<VerifyingKey>();
         founders.forEach(member -> keys.add(member.authority()));
         firstGroups.forEach(
                 group -> group.nodes().forEach(node -> keys.add(node.keys().signing())));
-        for (Amendment amendment : amendments) {
-            keys.add(amendment.change().holder().authority());
-            amendment
-                    .change()
-                    .nodes()
-                    .forEach(node -> keys.add(node.entry().keys().signing()));
-        }
         return keys;
+    }
+
+    private static Stream<VerifyingKey> keysOf(SeatChange change) {
+        return Stream.concat(
+                Stream.of(change.holder().authority()),
+                change.nodes().stream().map(node -> node.entry().keys().signing()));
+    }
+
+    private boolean isNamedByAChange(VerifyingKey key) {
+        return namedSince.getOrDefault(key, Integer.MAX_VALUE) <= epoch()
+                && amendments.stream()
+                        .flatMap(amendment -> keysOf(amendment.change()))
+                        .anyMatch(key::equals);
     }
 
     /** A retired key or a former member's name never comes back, so nothing that it once signed or was granted does. */
@@ -167,9 +250,10 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
         require(change.member() < founders.size(), "there is no such seat");
         Member before = holderIn(epoch(), change.member());
         Member after = change.holder();
-        Set<VerifyingKey> used = keysWith(firstGroups);
+        Set<VerifyingKey> used = firstKeysWith(firstGroups);
+        Predicate<VerifyingKey> isNew = key -> !isNamedByAChange(key) && used.add(key);
         require(
-                after.authority().equals(before.authority()) || used.add(after.authority()),
+                after.authority().equals(before.authority()) || isNew.test(after.authority()),
                 "its authority key is not new");
         if (!after.name().equals(before.name())) {
             require(
@@ -187,23 +271,17 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
             PublicKeys present = presentKeys(node.group(), change.member(), firstGroups);
             require(
                     node.entry().keys().equals(present)
-                            || used.add(node.entry().keys().signing()),
+                            || isNew.test(node.entry().keys().signing()),
                     "its key for group " + node.group() + " is not new");
         }
     }
 
     private @Nullable PublicKeys presentKeys(int group, int member, List<Group> firstGroups) {
-        NodeEntry node = group < firstGroups.size() ? firstGroups.get(group).node(member) : null;
-        for (SeatChange change : changesOf(member)) {
-            NodeEntry next = change.nodeIn(group);
-            node = next == null ? node : next;
+        NodeHistory changed = seats.get(member).nodes.get(group);
+        if (changed != null) {
+            return changed.entry.keys();
         }
-        return node == null ? null : node.keys();
-    }
-
-    SeatHistory with(Amendment next) {
-        return new SeatHistory(
-                founders, Stream.concat(amendments.stream(), Stream.of(next)).toList());
+        return group < firstGroups.size() ? firstGroups.get(group).node(member).keys() : null;
     }
 
     /** The authority keys that the member of this name has had, oldest first. A name is never used twice. */
@@ -215,5 +293,15 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
                 .map(Member::authority)
                 .distinct()
                 .toList();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SeatHistory that && digest.equals(that.digest) && founders.equals(that.founders);
+    }
+
+    @Override
+    public int hashCode() {
+        return digest.hashCode();
     }
 }

@@ -19,11 +19,6 @@ public record Provenance(RosterProof rosterProof, PlacementProof proof) implemen
         return new Provenance(RosterProof.of(roster, proof.placement().groupOf(partition)), proof);
     }
 
-    /** See {@link RosterProof#recent}. */
-    public Provenance recent() {
-        return new Provenance(rosterProof.recent(), proof);
-    }
-
     public Placement placement() {
         return proof.placement();
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -16,55 +17,72 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 
 /**
- * What a file must bring along for a holder of the founding roster to know the keys in it.
+ * What a file must bring along for its verifier to know the keys in it.
  *
- * @param changes all of them, or the latest ones. A verifier's roster must have those before the first
+ * @param neededEpoch the earliest that the verifier's roster may be of. It is 0 if the file stands alone
+ * @param changes all of them, or none if it names an epoch
  * @param charter that of the file's group, unless it is a founding one
  */
 public record RosterProof(
-        List<EpochProof> changes, @Nullable Charter charter) implements Encodable {
+        int neededEpoch, List<EpochProof> changes, @Nullable Charter charter) implements Encodable {
     /** Files that are checked one after another share most of their signatures. It changes no verdict. */
     public static final SignatureCache CHECKED = new SignatureCache(1 << 14);
 
-    /** So that a copy of the roster is still good after each of seven members has changed its keys once. */
-    private static final int RECENT_CHANGES = 8;
+    /** Added to an epoch that stands in the place of the count of changes. */
+    private static final int NAMES_AN_EPOCH = 1 << 30;
 
-    private static final int RECENT_BYTES = 16 * Limits.KIB;
+    /** Half of what a file may have. */
+    private static final int MAX_CHANGES_BYTES = 16 * Limits.MIB;
+
+    public RosterProof {
+        MalformedException.require(neededEpoch == 0 || changes.isEmpty(), "a file that names an epoch has no changes");
+    }
+
+    public RosterProof(List<EpochProof> changes, @Nullable Charter charter) {
+        this(0, changes, charter);
+    }
 
     public static RosterProof of(Roster roster, int group) {
-        return new RosterProof(EpochProof.chainOf(roster), roster.charterOf(group));
+        return of(roster, roster.charterOf(group));
     }
 
-    /** The same with only the latest changes, so that its size does not grow with their number. The last stays, and names the epoch. */
-    public RosterProof recent() {
-        int first = Math.max(0, changes.size() - RECENT_CHANGES);
-        while (first < changes.size() - 1 && bytesFrom(first) > RECENT_BYTES) {
-            first++;
+    /** It stands alone, unless no file could hold so many changes. */
+    public static RosterProof of(Roster roster, @Nullable Charter charter) {
+        var whole = new RosterProof(EpochProof.chainOf(roster), charter);
+        return roster.seatHistory().proofBytes() > MAX_CHANGES_BYTES ? whole.withoutChanges() : whole;
+    }
+
+    public RosterProof withoutChanges() {
+        return changes.isEmpty()
+                ? this
+                : new RosterProof(changes.get(changes.size() - 1).epoch(), List.of(), charter);
+    }
+
+    /** The later of that roster and the one that this proves. */
+    public Roster extend(Roster known) throws InvalidProofException {
+        if (neededEpoch > known.epoch()) {
+            throw InvalidProofException.needsRoster(neededEpoch, known.epoch());
         }
-        return first == 0 ? this : new RosterProof(changes.subList(first, changes.size()), charter);
-    }
-
-    private long bytesFrom(int first) {
-        return changes.subList(first, changes.size()).stream()
-                .mapToLong(change -> change.batch().sizeBytes())
-                .sum();
+        return EpochProof.extend(known, changes);
     }
 
     public Verifier verifierFor(Roster known, int group) throws InvalidProofException {
-        if (!changes.isEmpty() && changes.get(0).epoch() - 1 > known.epoch()) {
-            throw InvalidProofException.needsRoster(changes.get(0).epoch() - 1, known.epoch());
-        }
-        var verifier = new Verifier(EpochProof.extend(known, changes), CHECKED);
+        var verifier = new Verifier(extend(known), CHECKED);
         check(charter == null || charter.number() == group, "the charter is for another group");
         return charter == null ? verifier : verifier.with(charter);
     }
 
     public static RosterProof read(ByteReader in) {
-        return new RosterProof(in.list(SeatChange.MAX_EPOCH, EpochProof::read), in.optional(Charter::read));
+        if (in.peekU16(0) < NAMES_AN_EPOCH >> Short.SIZE) {
+            return new RosterProof(in.list(SeatChange.MAX_EPOCH, EpochProof::read), in.optional(Charter::read));
+        }
+        int epoch = in.u32() - NAMES_AN_EPOCH;
+        MalformedException.require(epoch >= 1 && epoch <= SeatChange.MAX_EPOCH, "an epoch is out of range");
+        return new RosterProof(epoch, List.of(), in.optional(Charter::read));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.list(changes).optional(charter);
+        (neededEpoch == 0 ? out.list(changes) : out.u32(NAMES_AN_EPOCH + neededEpoch)).optional(charter);
     }
 }

@@ -16,7 +16,7 @@ class ManyKeyChangesTest {
     private static final List<String> NODES = List.of("shipping-line", "shipping-line-g1");
 
     @Test
-    void oneChangeRotatesAllOfAMembersNodesAndLaterReceiptsLeaveItOut(@TempDir Path folder) throws Exception {
+    void oneChangeRotatesAllOfAMembersNodesAndASmallReceiptLeavesItOut(@TempDir Path folder) throws Exception {
         try (var sample = new LevelOneSample("two-groups", folder)) {
             Files.copy(sample.folder.resolve("roster.json"), sample.folder.resolve("founding.json"));
             sample.exchange
@@ -40,17 +40,17 @@ class ManyKeyChangesTest {
                 change(sample, epoch, both + "1,0");
             }
             String fetch = "receipt customs.releases --offset 9 --profile ships.profile --out ";
-            sample.tally(fetch + "usual").succeeded();
-            sample.tally(fetch + "whole --stand-alone").succeeded();
-            sample.tally("verify usual whole --roster roster.json").succeeded();
-            SecondVerifier.check(sample.folder, "roster.json", List.of("usual", "whole"))
+            sample.tally(fetch + "small --small").succeeded();
+            sample.tally(fetch + "whole").succeeded();
+            sample.tally("verify small whole --roster roster.json").succeeded();
+            SecondVerifier.check(sample.folder, "roster.json", List.of("small", "whole"))
                     .succeeded();
             sample.tally("verify whole --roster founding.json").succeeded();
-            assertThat(sample.tally("verify usual --roster founding.json")
+            assertThat(sample.tally("verify small --roster founding.json")
                             .failedSaying("roster of epoch 1 or later")
                             .err())
                     .doesNotContain("altered");
-            SecondVerifier.check(sample.folder, "founding.json", List.of("usual"))
+            SecondVerifier.check(sample.folder, "founding.json", List.of("small"))
                     .failedSaying("roster of epoch 1 or later");
         }
     }

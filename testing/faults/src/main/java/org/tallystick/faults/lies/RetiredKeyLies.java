@@ -96,11 +96,11 @@ public final class RetiredKeyLies extends LieFamily {
     /** The highest counter that the peer's old key may sign, to make it think at each start that its disk is an old one. */
     private Heartbeat withForgedCounter(int peer, Heartbeat real) {
         Heartbeat.Survey survey = real.survey();
-        int keyEpoch = host.seat().roster().keyEpoch(group, peer);
+        int keyNumber = host.seat().roster().keyNumber(group, peer);
         if (survey == null
                 || survey.lastSeen() == null
-                || keyEpoch == 0
-                || survey.lastSeen().statement().counter() < Statement.Progress.counterAt(keyEpoch, 0)
+                || keyNumber == 0
+                || survey.lastSeen().statement().counter() < Statement.Progress.counterAt(keyNumber, 0)
                 || !stolen.hasLeaked(0, peer)
                 || !liar.tells(Lie.COUNTER_BY_A_RETIRED_KEY)) {
             return real;

@@ -86,7 +86,7 @@ public final class ReceiptFactory {
             Placement placement = proof.placement();
             boolean hasOneGroup = placement.groups().size() == 1;
             shared = new Shared(
-                    Provenance.of(trusted.roster(), proof, partition).recent(),
+                    Provenance.of(trusted.roster(), proof, partition),
                     trusted.roster(),
                     hasOneGroup ? placement.firstPartition() : partition,
                     hasOneGroup ? placement.firstPartition() + placement.partitionCount() : partition + 1);

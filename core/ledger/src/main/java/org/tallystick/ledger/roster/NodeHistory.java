@@ -1,0 +1,58 @@
+package org.tallystick.ledger.roster;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.log.FormatLevel;
+
+/** The changes that have listed one node, from the last one back. */
+final class NodeHistory {
+    final NodeEntry entry;
+
+    private final @Nullable NodeHistory earlier;
+    private final int epoch;
+    private final boolean isOfFirstLevel;
+
+    /** Every signature asks for them. Only the last change keeps them, or a long history would take the square of its length. */
+    private volatile @Nullable List<KeyPeriod> periods;
+
+    NodeHistory(@Nullable NodeHistory earlier, NodeEntry entry, Amendment amendment) {
+        this.earlier = earlier;
+        this.entry = entry;
+        this.epoch = amendment.change().epoch();
+        this.isOfFirstLevel = amendment.level() == FormatLevel.FIRST;
+        if (earlier != null) {
+            earlier.periods = null;
+        }
+    }
+
+    /** Newest first. */
+    List<KeyPeriod> keyPeriods(VerifyingKey first) {
+        List<KeyPeriod> known = periods;
+        if (known == null || !known.get(known.size() - 1).key().equals(first)) {
+            known = periodsAfter(first);
+            periods = known;
+        }
+        return known;
+    }
+
+    private List<KeyPeriod> periodsAfter(VerifyingKey first) {
+        var changes = new ArrayDeque<NodeHistory>();
+        for (NodeHistory change = this; change != null; change = change.earlier) {
+            changes.addFirst(change);
+        }
+        var all = new ArrayDeque<KeyPeriod>();
+        KeyPeriod present = KeyPeriod.first(first);
+        for (NodeHistory change : changes) {
+            VerifyingKey key = change.entry.keys().signing();
+            if (!key.equals(present.key())) {
+                all.addFirst(new KeyPeriod(present.key(), present.from(), change.epoch - 1, present.number()));
+                int number = change.isOfFirstLevel ? change.epoch : present.number() + 1;
+                present = new KeyPeriod(key, change.epoch, KeyPeriod.UNENDED, Math.min(number, KeyPeriod.LAST_NUMBER));
+            }
+        }
+        all.addFirst(present);
+        return List.copyOf(all);
+    }
+}
