@@ -69,10 +69,25 @@ export interface Overview {
   counters: Record<string, number | undefined>;
 }
 
+/** A run of partition IDs, which its groups take in turn. */
+export interface Placement {
+  firstIndex: number;
+  firstPartition: number;
+  partitionCount: number;
+  groups: number[];
+}
+
+export interface OwnNode {
+  group: number;
+  address: string | null;
+  state: "READY" | "NOT_READY" | "GROUP_HALTED" | "STUCK" | "NO_ANSWER" | "NOT_LISTED";
+  problem: string | null;
+}
+
 export interface Topic {
   name: string;
   owner: string;
-  firstPartition: number;
+  placements: Placement[];
   partitions: number;
   groups: number[];
   retentionMillis: number;
@@ -171,13 +186,25 @@ export function usePolled<T>(path: string, gapMillis: number, version?: unknown)
 }
 
 export function topicOf(topics: Topic[], partition: number): Topic | undefined {
-  return topics.find(
-    (topic) => topic.firstPartition <= partition && partition < topic.firstPartition + topic.partitions,
-  );
+  return topics.find((topic) => placeIn(topic, partition));
+}
+
+/** The index in the topic, and the group, of the partition with this ID. */
+export function placeIn(topic: Topic, partition: number): { index: number; group: number } | undefined {
+  for (const { firstIndex, firstPartition, partitionCount, groups } of topic.placements) {
+    const step = partition - firstPartition;
+    if (0 <= step && step < partitionCount) return { index: firstIndex + step, group: groups[step % groups.length]! };
+  }
+  return undefined;
+}
+
+export function partitionId(topic: Topic, index: number): number {
+  const { firstIndex, firstPartition } = topic.placements.findLast((placement) => placement.firstIndex <= index)!;
+  return firstPartition + index - firstIndex;
 }
 
 export function partitionName(topics: Topic[], partition: number): string {
   const topic = topicOf(topics, partition);
-  if (topic) return `${topic.name} / ${partition - topic.firstPartition}`;
+  if (topic) return `${topic.name} / ${placeIn(topic, partition)!.index}`;
   return partition === 0 ? "The governance log" : `Partition ${partition}`;
 }

@@ -1,6 +1,6 @@
 // One partition's chain of batches, newest first, with who signed each.
 
-import { type ChainPage, type Link, partitionName, type Topic, topicOf, usePolled } from "./api.js";
+import { type ChainPage, type Link, partitionName, placeIn, type Topic, topicOf, usePolled } from "./api.js";
 import { bytes, colourOf, count, moment, whole } from "./format.js";
 import type { Live } from "./live.js";
 import { Payload } from "./payload.js";
@@ -69,7 +69,7 @@ export function ChainView(props: { live: Live; topics: Topic[]; partition: numbe
   const { value: page, error } = usePolled<ChainPage>(path, upTo ? PAUSED_POLL_MILLIS : POLL_MILLIS);
   const leader = live.members[live.leadership.leaders[live.leadership.partitions.indexOf(partition)] ?? -1];
   const topic = topicOf(topics, partition);
-  const group = topic?.groups[(partition - topic.firstPartition) % topic.groups.length] ?? live.group;
+  const group = topic ? placeIn(topic, partition)!.group : live.group;
   const oldest = page?.batches.at(-1)?.height ?? 0;
   const here = `#/partition/${partition}`;
   if (group !== live.group)

@@ -9,13 +9,14 @@ import { EvidenceView } from "./evidence.js";
 import { type Live, useLive } from "./live.js";
 import { Logo } from "./logo.js";
 import { OverviewPage } from "./overview.js";
+import { OwnNodes } from "./own-nodes.js";
 import { visible } from "./payload.js";
 import { Proposals } from "./proposals.js";
 import { Stages } from "./stages.js";
 import { TopicView, Topics } from "./topics.js";
 import { type KnownRoster, useDrops, Verify } from "./verify.js";
 
-const TABS = ["overview", "stages", "topics", "governance", "evidence", "verify"];
+const TABS = ["overview", "nodes", "stages", "topics", "governance", "evidence", "verify"];
 const GOVERNANCE_POLL_MILLIS = 5000;
 
 function useAddress(): string[] {
@@ -62,7 +63,7 @@ function Console({ live, error }: { live: Live; error?: string }) {
           <bdi>{visible(live.exchange)}</bdi>
         </h1>
         <nav>
-          {TABS.map((tab) => (
+          {TABS.filter((tab) => tab !== "nodes" || live.groups > 1).map((tab) => (
             <a href={`#/${tab}`} aria-current={tab === currentTab ? "page" : undefined}>
               {tab}
               {!!badges[tab] && <span class={`badge ${tab}`}>{badges[tab]}</span>}
@@ -83,6 +84,7 @@ function Console({ live, error }: { live: Live; error?: string }) {
         {!error && !live.halt && live.problem && <p class="notice warn">This node is not ready. {live.problem}</p>}
         {!error && governance.error && <p class="notice warn">Cannot read the governance log. {governance.error}</p>}
         {page === "overview" && <OverviewPage live={live} topics={topics} />}
+        {page === "nodes" && <OwnNodes live={live} />}
         {page === "stages" && <Stages live={live} topics={topics} />}
         {page === "topics" && !subject && <Topics topics={topics} />}
         {page === "topics" && subject && <TopicView live={live} topics={topics} name={subject} />}

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import type { Topic } from "./api.js";
+import { partitionId, placeIn, type Topic } from "./api.js";
 import { bytes, colourOf, count, duration, whole } from "./format.js";
 import { Band, cellsOf } from "./leader-map.js";
 import type { Live } from "./live.js";
@@ -73,12 +73,11 @@ export function Topics({ topics }: { topics: Topic[] }) {
 export function TopicView({ live, topics, name }: { live: Live; topics: Topic[]; name: string }) {
   const topic = topics.find((topic) => topic.name === name);
   if (!topic) return <p class="notice">This node knows no such topic.</p>;
-  const first = topic.firstPartition;
-  const cells = cellsOf(live).filter(({ partition }) => first <= partition && partition < first + topic.partitions);
+  const cells = cellsOf(live).filter(({ partition }) => placeIn(topic, partition));
   const open = (event: Event) => {
     event.preventDefault();
     const index = new FormData(event.currentTarget as HTMLFormElement).get("index");
-    location.hash = `#/partition/${first + Number(index)}`;
+    location.hash = `#/partition/${partitionId(topic, Number(index))}`;
   };
   return (
     <>

@@ -82,27 +82,34 @@ function readAnchor(reader: Reader): Anchor {
   return { path: readLongPath(reader), checkpoint: readCheckpoint(reader), ...readCertifiedHeader(reader, false) };
 }
 
-/** Steps 4 and 5 for one entry. Gives those of the tenures under whose key it is signed, of which there must be one. */
-export function checkEntry(roster: Roster, group: number, proof: QuorumProof, entry: Entry, among: Tenure[]): Tenure[] {
+/** Steps 4 and 5 for one entry. Gives the tenure under whose key it is signed, which must be among these. */
+export function checkEntry(roster: Roster, group: number, proof: QuorumProof, entry: Entry, among: Tenure[]): Tenure {
   const { index, size } = proof.path;
   must(size <= MOST_LEAVES, "a bundle has too many leaves");
   must((((entry.leftOut[index >> 3] ?? 0) >> (index & 7)) & 1) === 0, `member ${entry.signer} did not vote for it`);
   const bundleRoot = climb(proof.path, leafHash(u16(index), proof.leaf.encoded));
   const vote = leafHash(u8(proof.phase), bundleRoot, u16(size), u8(entry.leftOut.length), entry.leftOut);
   const afterEpoch = [u16(group), u8(entry.signer), u16(entry.path.size), climb(entry.path, vote)];
-  const signedUnder = among.filter(({ key, first }) =>
+  const signedUnder = among.find(({ key, first }) =>
     verifyEd25519(key, signedBytes("envelope", roster.exchange, u32(first), ...afterEpoch), entry.signature),
   );
-  must(signedUnder.length > 0, `the signature of ${roster.holder(entry.signer).name} is wrong`);
+  must(signedUnder !== undefined, `the signature of ${roster.holder(entry.signer).name} is wrong`);
   return signedUnder;
 }
 
+/** Those under which a node may have voted for the header. That of its own epoch comes first, since it nearly always is the one. */
+function tenuresSince(roster: Roster, header: Header, member: number): Tenure[] {
+  return roster
+    .tenures(header.group, member)
+    .filter((tenure) => tenure.last >= header.epoch)
+    .reverse();
+}
+
 /** The names of the members whose keys made the votes. A successor may have certified a batch from before its time. */
-export function signersOf(roster: Roster, group: number, proof: QuorumProof): string[] {
-  return proof.entries.map((entry) => {
-    const [tenure] = checkEntry(roster, group, proof, entry, roster.tenures(group, entry.signer));
-    return tenure!.owner;
-  });
+export function signersOf(roster: Roster, header: Header, proof: QuorumProof): string[] {
+  return proof.entries.map(
+    (entry) => checkEntry(roster, header.group, proof, entry, tenuresSince(roster, header, entry.signer)).owner,
+  );
 }
 
 export function isFor(leaf: Leaf, header: Header): boolean {
@@ -120,8 +127,8 @@ export function checkCertificate(roster: Roster, header: Header, certificate: Qu
   must(signers.size >= roster.quorum, `a certificate has ${signers.size} signatures, and needs ${roster.quorum}`);
 
   const underLiveKeys = certificate.entries.filter((entry) => {
-    const tenures = roster.tenures(header.group, entry.signer).filter((tenure) => tenure.last >= header.epoch);
-    return checkEntry(roster, header.group, certificate, entry, tenures).some((tenure) => !tenure.isRetired);
+    const tenures = tenuresSince(roster, header, entry.signer);
+    return !checkEntry(roster, header.group, certificate, entry, tenures).isRetired;
   });
   const { anchor, leaf } = certificate;
   const anchorStandsAlone = anchor !== undefined && checkAnchor(roster, header, leaf, anchor);

@@ -60,7 +60,11 @@ export function readSetting(reader: Reader): Setting {
   const first = reader.u32();
   const neededEpoch = Math.max(0, first - NAMES_AN_EPOCH);
   must((neededEpoch || first) <= MOST_EPOCHS, "an epoch is out of range");
-  return { neededEpoch, changes: reader.times(neededEpoch ? 0 : first, readEpochProof), charter: reader.option(readCharter) };
+  return {
+    neededEpoch,
+    changes: reader.times(neededEpoch ? 0 : first, readEpochProof),
+    charter: reader.option(readCharter),
+  };
 }
 
 function readSeatMotion(reader: Reader) {

@@ -63,7 +63,7 @@ export function checkEvidence(afterFirstLine: Bytes, known: Roster): EvidenceVer
   const roster = applySetting(known, setting, group);
   const culprits = signers.map((member, i) => {
     const signedFirst = checkEntry(roster, group, first, first.entries[i]!, roster.tenures(group, member));
-    const tenure = checkEntry(roster, group, second, second.entries[i]!, signedFirst)[0]!;
+    const tenure = checkEntry(roster, group, second, second.entries[i]!, [signedFirst]);
     return { member, name: tenure.owner, retired: tenure.isRetired };
   });
   return {

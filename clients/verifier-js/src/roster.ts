@@ -81,7 +81,15 @@ export class Roster {
 
   withCharter(group: number, nodes: Keys[], signedIn: number): Roster {
     const chartered = { group, nodes, signedIn };
-    return new Roster(this.name, this.exchange, this.founders, this.foundingGroups, this.changes, chartered, this.usedSince);
+    return new Roster(
+      this.name,
+      this.exchange,
+      this.founders,
+      this.foundingGroups,
+      this.changes,
+      chartered,
+      this.usedSince,
+    );
   }
 
   holder(member: number, epoch = this.epoch): Member {
@@ -138,7 +146,10 @@ export class Roster {
 
   /** Every authority and signing key of the founding and the changes, in hexadecimal. */
   everyKey(): string[] {
-    const first = [...this.founders.map((member) => member.authorityKey), ...this.foundingGroups.flat().map((node) => node.signing)];
+    const first = [
+      ...this.founders.map((member) => member.authorityKey),
+      ...this.foundingGroups.flat().map((node) => node.signing),
+    ];
     return [...first.map(hex), ...this.changes.flatMap(keysOf)];
   }
 

@@ -33,7 +33,12 @@ record PeerOpinions(int maxFaulty, List<String> accusers, List<String> shunners,
                                 member < status.alive().size() && status.alive().get(member)));
     }
 
-    /** One word for the table. */
+    /** True if more than f accuse it, or shun it. */
+ boolean areAgainstIt() {
+ return accusers.size() > maxFaulty || shunners.size() > maxFaulty;
+ }
+
+ /** One word for the table. */
     String conduct() {
         if (accusers.size() > maxFaulty) {
             return "MISBEHAVED";

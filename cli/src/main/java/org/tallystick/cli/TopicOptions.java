@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -56,6 +58,9 @@ final class TopicOptions {
             description = "Spread its partitions over up to N groups, if it is too busy for one. Default: 1.")
     private int spread = 1;
 
+    @Option(names = "--groups", paramLabel = "N", split = ",", description = "The groups that take its partitions in turn. Default: the least busy ones.")
+    private List<Integer> groups = new ArrayList<>();
+
     @Option(
             names = "--publishers",
             paramLabel = "LIST",
@@ -79,7 +84,10 @@ final class TopicOptions {
     private boolean isEncrypted;
 
     CreateTopic command() {
-        return new CreateTopic(
+        if (spread != 1 && !groups.isEmpty()) {
+ throw new CommandException("Give only one of --spread and --groups.");
+ }
+ var command = new CreateTopic(
                 name,
                 partitions,
                 new Retention(millis, bytes, leastMillis),
@@ -87,7 +95,7 @@ final class TopicOptions {
                 spread,
                 publishers,
                 readers,
-                false,
-                isEncrypted);
+                false, isEncrypted);
+ return groups.isEmpty() ? command : command.inGroups(groups);
     }
 }

@@ -173,7 +173,7 @@ public final class Node implements AutoCloseable {
             var routes = new Monitoring(seat, healthSampler, meters, serving::counters).addTo(new HttpRoutes());
             routes.getLocally("/stages", uri -> Console.stages(node.stageTimes(), uri));
             if (config.console() != ConsoleAccess.OFF) {
-                new Console(seat, config.console(), consoleSources).addTo(routes);
+                new Console(seat, config.console(), config.ownNodes(), consoleSources).addTo(routes);
             }
             parts.add(new HttpPort(config.httpListen(), routes), HttpPort::close)
                     .start();

@@ -35,6 +35,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * @param markFolder where the {@link RollbackMark} lies
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere
+ * @param ownNodes by group, the HTTP addresses of the member's nodes, which the console sums up
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
  * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
  * @param maxClients lowered at start if the limit on open files demands it
@@ -50,6 +51,7 @@ public record NodeConfig(
         Address clientListen,
         @Nullable Address httpListen,
         ConsoleAccess console,
+ List<Address> ownNodes,
         int maxClients,
         boolean acceptsSmallHeap,
         int diskMibPerSecond,
@@ -163,6 +165,7 @@ public record NodeConfig(
                 clientListen,
                 httpListen,
                 parseConsole(in),
+ in.has("ownNodes") ? in.addresses("ownNodes") : List.of(),
                 in.integer("maxClients", 1, 1_000_000, 50_000),
                 parseHeap(in),
                 in.integer("diskMibPerSecond", 1, 100_000, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND),

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.model.LogSize;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -191,7 +192,12 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().spanOfOffsets(partition));
     }
 
-    /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
+    /** Like {@link #spanOfOffsets}, with the bytes that the partition keeps. */
+ public CompletableFuture<LogSize> sizeOf(TopicPartition partition) {
+ return call(() -> driver.engine.queries().sizeOf(partition));
+ }
+
+ /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
     public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition partition, long offset) {
         return call(() -> driver.engine.queries().receiptAt(partition, offset));
     }

@@ -107,6 +107,16 @@ public final class JsonSection {
         }
     }
 
+    public List<Address> addresses(String name) {
+        JsonNode list = required(name);
+        try {
+            MalformedException.require(list.isArray(), "it is no list");
+            return IntStream.range(0, list.size()).mapToObj(i -> Address.parse(list.get(i).asText())).toList();
+        } catch (MalformedException e) {
+            throw wrong(name, "must be a list of host:port");
+        }
+    }
+
     /** A relative path starts from the file's own folder. */
     public Path path(String name) {
         try {

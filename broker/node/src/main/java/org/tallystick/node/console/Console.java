@@ -1,5 +1,6 @@
 package org.tallystick.node.console;
 
+import org.tallystick.ledger.roster.Address;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -60,14 +61,16 @@ public final class Console {
 
     private final Seat seat;
     private final Sources sources;
-    private final LeaderCache leaders;
+    private final OwnNodes ownNodes;
+ private final LeaderCache leaders;
     private final GovernanceView governanceView;
     private final ChainPages chainPages;
 
-    public Console(Seat seat, ConsoleAccess consoleAccess, Sources sources) {
+    public Console(Seat seat, ConsoleAccess consoleAccess, List<Address> ownAddresses, Sources sources) {
         this.seat = seat;
         this.sources = sources;
-        leaders = new LeaderCache(sources.replica);
+        ownNodes = new OwnNodes(seat, ownAddresses);
+ leaders = new LeaderCache(sources.replica);
         governanceView = new GovernanceView(seat, sources.history);
         chainPages = new ChainPages(sources.history, sources.roster, consoleAccess);
     }
@@ -81,7 +84,8 @@ public final class Console {
                                         : uri.getPath().substring(1)))
                 .getLocally("/roster.json", _ -> json(new RosterFile(sources.roster.get(), List.of()).toJson()))
                 .getLocally("/console/overview", this::overview)
-                .getLocally("/console/governance", _ -> fromStore(() -> json(governanceView.summary())))
+                .getLocally("/console/nodes", _ -> nodes())
+.getLocally("/console/governance", _ -> fromStore(() -> json(governanceView.summary())))
                 .getLocally("/console/chain", uri -> fromStore(() -> chain(uri)))
                 .getLocally("/console/evidence", _ -> cases())
                 .getLocally(EVIDENCE, uri -> caseFile(uri.getPath().substring(EVIDENCE.length())));
@@ -95,6 +99,14 @@ public final class Console {
         int cases = sources.evidence.get().size();
         return json(
                 Overview.of(seat, sources.roster.get(), sources.health, cases, leaders.latest(), seconds, counters));
+    }
+
+    private Response nodes() {
+        HealthSampler health = sources.health;
+        String problem = health.whyNotReady().orElse(null);
+        var state = OwnNodes.State.of(health.whyUnhealthy().isEmpty(), health.whyHalted().isPresent(), problem == null);
+        var own = new OwnNodes.Row(seat.groupId(), null, state, problem);
+        return json(ownNodes.all(sources.roster.get().groups().size(), own, Json.MAPPER));
     }
 
     /** Answers {@code /stages}, which is there even if the console is off. */

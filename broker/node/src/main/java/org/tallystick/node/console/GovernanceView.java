@@ -1,5 +1,6 @@
 package org.tallystick.node.console;
 
+import org.tallystick.ledger.governance.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +29,8 @@ final class GovernanceView {
     record TopicRow(
             String name,
             String owner,
-            int firstPartition,
-            int partitions,
+            List<Placement> placements,
+ int partitions,
             List<Integer> groups,
             long retentionMillis,
             long retentionBytes,
@@ -117,7 +118,7 @@ final class GovernanceView {
         return new TopicRow(
                 topic.name(),
                 topic.owner(),
-                topic.firstPartition(),
+                topic.placements(),
                 topic.partitionCount(),
                 topic.groups(),
                 topic.retention().millis(),

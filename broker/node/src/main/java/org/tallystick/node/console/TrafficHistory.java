@@ -1,5 +1,6 @@
 package org.tallystick.node.console;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -49,7 +50,8 @@ public final class TrafficHistory {
     public void start(Worker timer, MeterRegistry meters) {
         FunctionCounter.builder("messages.certified", this, history -> history.records)
                 .register(meters);
-        timer.every(Duration.ofSeconds(1), this::endSecond);
+        Gauge.builder("messages.recent-rate", this, TrafficHistory::recentRate).register(meters);
+ timer.every(Duration.ofSeconds(1), this::endSecond);
     }
 
     /** On the replica's thread. It samples one batch a turn, so its cost does not grow with the traffic. */
@@ -62,6 +64,11 @@ public final class TrafficHistory {
         synchronized (this) {
             agesMillis[ages++ % MAX_AGES_PER_SECOND] = ageMillis;
         }
+    }
+
+    /** The median, so that catching up does not pass for load. */
+    private synchronized double recentRate() {
+        return seconds.stream().mapToDouble(Second::messages).sorted().skip(seconds.size() / 2).findFirst().orElse(0);
     }
 
     synchronized List<Second> since(long millis) {

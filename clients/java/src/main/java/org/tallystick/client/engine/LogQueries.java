@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.client.model.LogSize;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -73,7 +74,11 @@ public final class LogQueries {
         return in(name, this::extent).thenApply(Extent::span);
     }
 
-    /** Adds the last batch with messages to a position at a checkpoint. If no member shows that in time, it stays as it is. */
+    public CompletableFuture<LogSize> sizeOf(TopicPartition name) {
+ return in(name, this::extent).thenApply(extent -> new LogSize(extent.span(), extent.keptBytes()));
+ }
+
+ /** Adds the last batch with messages to a position at a checkpoint. If no member shows that in time, it stays as it is. */
     CompletableFuture<Position> withLastMessages(Position checkpoint) {
         var last = new LastMessages(trusted, checkpoint);
         long offset = checkpoint.nextOffset() - 1;
@@ -92,7 +97,7 @@ public final class LogQueries {
     }
 
     /** @param heads also knows what the last recovery kept */
-    private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint) {}
+    private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint, long keptBytes) {}
 
     private CompletableFuture<Extent> extent(Place place) {
         var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
@@ -108,7 +113,7 @@ public final class LogQueries {
                     var newest = isNewer ? checkpoint.positionIn(place.name()) : end.positionIn(place.name());
                     boolean possiblyStale = Math.min(some.answers(), heads.answers()) < trusted.members.quorum();
                     var span = new LogSpan(checkpoint.trimPointIn(place.name()), newest, possiblyStale);
-                    return new Extent(span, end, isNewer || end.isCheckpoint());
+                    return new Extent(span, end, isNewer || end.isCheckpoint(), checkpoint.keptBytes());
                 });
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.cli;
 
+import org.tallystick.client.model.Message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -105,6 +106,25 @@ class ManyGroupsTest {
         checkOffline(receipt);
         assertThat(tally("status").succeeded().err()).contains("Group 2: 4 of 4");
         assertThat(exchange.unexpectedExits()).isEmpty();
+    }
+
+    @Test
+    void aTopicGrowsIntoAGroupThatItsRunningAppsHaveNeverHeardOf() throws Exception {
+        tally("topic create customs.orders --publishers * --readers *").succeeded();
+        try (TallyClient reader = newClient(); Subscriber subscriber = reader.newSubscriber();
+                TallyClient writer = newClient(); Publisher publisher = writer.newPublisher(PublisherOptions.DEFAULT)) {
+            subscriber.subscribe("customs.orders", Start.end()).join();
+            OutgoingMessage order = OutgoingMessage.of("customs.orders", new byte[1]);
+            publisher.send(order).join();
+            assertThat(subscriber.poll(Duration.ofMinutes(1))).hasSize(1);
+
+            addAGroup();
+            tally("topic grow customs.orders --partitions 2 --groups 2").succeeded();
+            Receipt receipt = publisher.send(order.withPartition(1)).join();
+
+            assertThat(Receipt.verified(receipt.encode(), exchange.roster()).group()).isEqualTo(2);
+            assertThat(subscriber.poll(Duration.ofMinutes(1))).extracting(Message::partition).containsExactly(1);
+        }
     }
 
     @Test

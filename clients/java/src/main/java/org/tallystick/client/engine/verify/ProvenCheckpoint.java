@@ -88,7 +88,13 @@ public final class ProvenCheckpoint implements Inquiry {
                 .orElse(null);
     }
 
-    public ChainHead trimPoint() {
+    /** Of the batches between the trim point and the checkpoint. */
+ public long keptBytes() {
+ CertifiedCheckpoint newest = newest();
+ return newest == null ? 0 : newest.checkpoint().here().totalBytes() - newest.checkpoint().start().totalBytes();
+ }
+
+ public ChainHead trimPoint() {
         CertifiedCheckpoint newest = newest();
         return newest == null ? head() : newest.checkpoint().start().head();
     }
