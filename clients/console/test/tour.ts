@@ -37,7 +37,9 @@ async function openChain(page: Page, topic: string): Promise<void> {
 
 async function chainOf(address: string, name: string): Promise<Response> {
   const { topics } = (await (await fetch(address + "console/governance")).json()) as Governance;
-  return fetch(`${address}console/chain?partition=${topics.find((topic) => topic.name === name)!.firstPartition}`);
+  return fetch(
+    `${address}console/chain?partition=${topics.find((topic) => topic.name === name)!.placements[0]!.firstPartition}`,
+  );
 }
 
 async function itShowsALiveExchange(page: Page) {

@@ -1,15 +1,16 @@
 package org.tallystick.cli;
 
-import java.util.stream.Collectors;
-import org.tallystick.node.monitor.GroupHealth;
-import org.tallystick.ledger.roster.GroupTree;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.client.model.MemberStatus;
-import org.tallystick.ledger.wire.NodeStatus;
-import org.tallystick.ledger.roster.Roster;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.monitor.GroupHealth;
+
 /** What the nodes of all the groups say, of themselves and of each other. */
 final class ExchangeStatus {
     final Roster roster;
@@ -32,21 +33,26 @@ final class ExchangeStatus {
     }
 
     boolean allCertifyWithin(long millis) {
-        return IntStream.range(0, roster.groups().size()).allMatch(group -> healthOf(group).isCertifyingWithin(millis));
+        return IntStream.range(0, roster.groups().size())
+                .allMatch(group -> healthOf(group).isCertifyingWithin(millis));
     }
 
     PeerOpinions opinionsOf(MemberStatus node) {
-        return PeerOpinions.about(node, nodesOf(node.group()), roster.group(node.group()).maxFaulty());
+        return PeerOpinions.about(
+                node, nodesOf(node.group()), roster.group(node.group()).maxFaulty());
     }
 
     /** Each is the rest of a sentence about the node. */
     List<String> remarksOn(MemberStatus node) {
-        return Stream.concat(opinionsOf(node).remarks(node.status() != null).stream(), ownRemarksOf(node).stream()).toList();
+        return Stream.concat(opinionsOf(node).remarks(node.status() != null).stream(), ownRemarksOf(node).stream())
+                .toList();
     }
 
     private List<String> ownRemarksOf(MemberStatus node) {
         NodeStatus status = node.status();
-        return status == null ? List.of() : MaintenanceText.remarks(status, vouchedRecovery(node.group()), vouchedRecovery(GroupTree.ROOT));
+        return status == null
+                ? List.of()
+                : MaintenanceText.remarks(status, vouchedRecovery(node.group()), vouchedRecovery(GroupTree.ROOT));
     }
 
     /** A charge that the liars alone could make does not count, or they could bury the nodes that are unwell under all the others. */
@@ -60,7 +66,8 @@ final class ExchangeStatus {
     }
 
     private long vouchedRecovery(int group) {
-        return MaintenanceText.vouchedRecovery(answersOf(nodesOf(group)), roster.group(group).maxFaulty());
+        return MaintenanceText.vouchedRecovery(
+                answersOf(nodesOf(group)), roster.group(group).maxFaulty());
     }
 
     private List<MemberStatus> nodesOf(int group) {

@@ -2,16 +2,17 @@ package org.tallystick.cli;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.tallystick.node.monitor.GroupHealth;
-import java.util.stream.IntStream;
-import org.tallystick.ledger.log.Limits;
 import java.util.List;
-import org.tallystick.client.model.MemberStatus;
-import org.tallystick.ledger.wire.NodeStatus;
-import org.tallystick.ledger.roster.Roster;
-import org.tallystick.client.TallyClient;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.monitor.GroupHealth;
+
 /** How busy each group is, for placing new partitions. Each figure is the median of what its nodes say, so it lies between two honest ones. */
 final class GroupLoads {
     // Less than this in a group counts for little, or an idle exchange would place its topics by chance.
@@ -34,8 +35,12 @@ final class GroupLoads {
                 loads.add(new Load(
                         group,
                         median(answers, node -> node.counters().getOrDefault("messages.recent-rate", 0L)),
-                        median(answers, node -> IntStream.range(0, roster.members().size())
-                                .mapToLong(member -> node.counters().getOrDefault("shares.disk.used-bytes." + member, 0L)).sum()),
+                        median(
+                                answers,
+                                node -> IntStream.range(0, roster.members().size())
+                                        .mapToLong(member ->
+                                                node.counters().getOrDefault("shares.disk.used-bytes." + member, 0L))
+                                        .sum()),
                         median(answers, NodeStatus::partitions)));
             }
         }
@@ -48,13 +53,21 @@ final class GroupLoads {
     }
 
     private static long median(List<NodeStatus> answers, ToLongFunction<NodeStatus> figure) {
-        return answers.stream().mapToLong(figure).sorted().skip(answers.size() / 2).findFirst().orElseThrow();
+        return answers.stream()
+                .mapToLong(figure)
+                .sorted()
+                .skip(answers.size() / 2)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** False if every group is up and nearly idle. The governance log's own rule, by the count of partitions, is then as good. */
     boolean isTelling() {
-        return !loads.isEmpty() && (loads.size() < groupCount
-                || loads.stream().anyMatch(load -> load.messagesPerSecond >= NOTABLE_MESSAGES_PER_SECOND || load.bytes >= NOTABLE_BYTES));
+        return !loads.isEmpty()
+                && (loads.size() < groupCount
+                        || loads.stream()
+                                .anyMatch(load -> load.messagesPerSecond >= NOTABLE_MESSAGES_PER_SECOND
+                                        || load.bytes >= NOTABLE_BYTES));
     }
 
     /**
@@ -66,14 +79,16 @@ final class GroupLoads {
         ToDoubleFunction<Load> bytes = shareOf(Load::bytes, NOTABLE_BYTES);
         ToDoubleFunction<Load> partitions = shareOf(Load::partitions, 1);
         return loads.stream()
-                .sorted(Comparator.comparingDouble(load -> messages.applyAsDouble(load) + bytes.applyAsDouble(load) + partitions.applyAsDouble(load)))
+                .sorted(Comparator.comparingDouble(load ->
+                        messages.applyAsDouble(load) + bytes.applyAsDouble(load) + partitions.applyAsDouble(load)))
                 .limit(count)
                 .map(Load::group)
                 .toList();
     }
 
     private ToDoubleFunction<Load> shareOf(ToLongFunction<Load> figure, long notable) {
-        double total = Math.max(notable * loads.size(), loads.stream().mapToLong(figure).sum());
+        double total = Math.max(
+                notable * loads.size(), loads.stream().mapToLong(figure).sum());
         return load -> figure.applyAsLong(load) / total;
     }
 }

@@ -34,11 +34,11 @@ record PeerOpinions(int maxFaulty, List<String> accusers, List<String> shunners,
     }
 
     /** True if more than f accuse it, or shun it. */
- boolean areAgainstIt() {
- return accusers.size() > maxFaulty || shunners.size() > maxFaulty;
- }
+    boolean areAgainstIt() {
+        return accusers.size() > maxFaulty || shunners.size() > maxFaulty;
+    }
 
- /** One word for the table. */
+    /** One word for the table. */
     String conduct() {
         if (accusers.size() > maxFaulty) {
             return "MISBEHAVED";

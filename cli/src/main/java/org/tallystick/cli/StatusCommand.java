@@ -1,25 +1,20 @@
 package org.tallystick.cli;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.config.ClientProfile;
-import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.monitor.GroupHealth;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,13 +28,15 @@ final class StatusCommand implements Callable<Integer> {
     private static final int GOVERNANCE_PATIENCE_SECONDS = 3;
     private static final long LATE_MILLIS = 1000;
 
- /** More than these fill several screens, and are summed up. */
- private static final int MOST_NODES_LISTED = 60;
+    /** More than these fill several screens, and are summed up. */
+    private static final int MOST_NODES_LISTED = 60;
 
     @Option(names = "--json", description = "Print everything, with each node's counters, as JSON.")
     private boolean json;
 
-    @Option(names = "--all", description = "List every node. Default: sum up by member if there are over " + MOST_NODES_LISTED + ".")
+    @Option(
+            names = "--all",
+            description = "List every node. Default: sum up by member if there are over " + MOST_NODES_LISTED + ".")
     private boolean listsAll;
 
     @Option(names = "--summary", description = "Sum up by member, however few nodes there are.")
@@ -48,7 +45,10 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--group", paramLabel = "N", description = "List only this group's nodes. All are still judged.")
     private @Nullable Integer listedGroup;
 
-    @Option(names = "--member", paramLabel = "NAME", description = "List only this member's nodes. All are still judged.")
+    @Option(
+            names = "--member",
+            paramLabel = "NAME",
+            description = "List only this member's nodes. All are still judged.")
     private @Nullable String listedMember;
 
     @Mixin
@@ -70,18 +70,20 @@ final class StatusCommand implements Callable<Integer> {
                     .join();
             boolean knewAllGroups = knowsAllGroups.isDone();
             ExchangeStatus exchange = ask(client);
-            if (!knewAllGroups
-                    && exchange.healthOf(GroupTree.ROOT).isCertifying()
-                    && knowsAllGroups.join()) {
+            if (!knewAllGroups && exchange.healthOf(GroupTree.ROOT).isCertifying() && knowsAllGroups.join()) {
                 exchange = ask(client);
             }
             Optional<String> only = profile.onlyMember();
             if (only.isPresent()) {
-                print(new ExchangeStatus(exchange.roster, exchange.nodes.stream().filter(node -> node.memberName().equals(only.get())).toList()));
+                print(new ExchangeStatus(
+                        exchange.roster,
+                        exchange.nodes.stream()
+                                .filter(node -> node.memberName().equals(only.get()))
+                                .toList()));
                 throw new CommandException("Only " + only.get() + " was asked, which cannot show whether a group"
                         + " certifies. Leave out --only-member for that.");
             }
-print(exchange);
+            print(exchange);
             return judge(client, exchange, app.credential().app().member(), knowsAllGroups);
         }
     }
@@ -91,20 +93,24 @@ print(exchange);
     }
 
     private boolean isSummary(ExchangeStatus exchange) {
- return sumsUp || (exchange.nodes.size() > MOST_NODES_LISTED && !isListAskedFor());
- }
+        return sumsUp || (exchange.nodes.size() > MOST_NODES_LISTED && !isListAskedFor());
+    }
 
- private void print(ExchangeStatus exchange) throws IOException {
+    private void print(ExchangeStatus exchange) throws IOException {
         Roster roster = exchange.roster;
-        if (listedGroup != null && (listedGroup < 0 || listedGroup >= roster.groups().size())) {
-            throw new CommandException("There is no group " + listedGroup + ". The groups are 0 to " + (roster.groups().size() - 1) + ".");
+        if (listedGroup != null
+                && (listedGroup < 0 || listedGroup >= roster.groups().size())) {
+            throw new CommandException("There is no group " + listedGroup + ". The groups are 0 to "
+                    + (roster.groups().size() - 1) + ".");
         }
         Integer member = listedMember == null ? null : ProfileOptions.memberNamed(roster, listedMember);
         List<MemberStatus> listed = exchange.nodes.stream()
-                .filter(node -> (listedGroup == null || node.group() == listedGroup) && (member == null || node.member() == member))
+                .filter(node -> (listedGroup == null || node.group() == listedGroup)
+                        && (member == null || node.member() == member))
                 .toList();
         if (json) {
-            System.out.println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(listed));
+            System.out.println(
+                    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(listed));
         } else if (isSummary(exchange)) {
             new StatusTables(exchange).printSummary();
         } else {
@@ -112,36 +118,51 @@ print(exchange);
         }
     }
 
-    private int judge(TallyClient client, ExchangeStatus exchange, int ownSeat, CompletableFuture<Boolean> knowsAllGroups) {
+    private int judge(
+            TallyClient client, ExchangeStatus exchange, int ownSeat, CompletableFuture<Boolean> knowsAllGroups) {
         Roster roster = exchange.roster;
         var notes = new GroupNotes(roster, isSummary(exchange) || listedGroup != null || listedMember != null);
         boolean isOwnShareFull = false;
         for (int group = 0; group < roster.groups().size(); group++) {
             GroupHealth health = exchange.healthOf(group);
-            notes.add(group, health.describe() + health.advice().map(advice -> " " + advice).orElse(""));
+            notes.add(
+                    group,
+                    health.describe()
+                            + health.advice().map(advice -> " " + advice).orElse(""));
             for (int member : health.membersWithFullShares()) {
                 isOwnShareFull |= member == ownSeat;
-                notes.add(group, "SHARE FULL. " + roster.memberName(member)
+                notes.add(
+                        group,
+                        "SHARE FULL. " + roster.memberName(member)
                                 + " has used up its share of the disks, so its apps' messages are"
                                 + " refused. Nothing is lost. Room comes back as its messages expire, or once a quorum shortens a"
                                 + " retention, deletes a topic or raises `retained-bytes`. `tally limit list` shows the shares.");
             }
         }
         notes.print();
-        boolean isAnyBehind = exchange.healthOf(GroupTree.ROOT).isCertifying() && knowsAllGroups.join() && reportGroupsBehind(client, notes);
-        if (isOwnShareFull || isAnyBehind || !new ExchangeStatus(client.roster(), exchange.nodes).allCertifyWithin(GroupHealth.HALTED_MILLIS)) {
+        boolean isAnyBehind = exchange.healthOf(GroupTree.ROOT).isCertifying()
+                && knowsAllGroups.join()
+                && reportGroupsBehind(client, notes);
+        if (isOwnShareFull
+                || isAnyBehind
+                || !new ExchangeStatus(client.roster(), exchange.nodes).allCertifyWithin(GroupHealth.HALTED_MILLIS)) {
             return 1;
         }
         if (!knowsAllGroups.join()) {
-            throw new CommandException("No quorum confirmed the governance log, so there may be groups that were not asked.");
+            throw new CommandException(
+                    "No quorum confirmed the governance log, so there may be groups that were not asked.");
         }
-        List<Integer> doubted = IntStream.range(0, roster.groups().size()).filter(group -> !exchange.healthOf(group).needsNoLiar()).boxed().toList();
+        List<Integer> doubted = IntStream.range(0, roster.groups().size())
+                .filter(group -> !exchange.healthOf(group).needsNoLiar())
+                .boxed()
+                .toList();
         String topic = null;
         for (int group : doubted) {
             topic = TestMessage.publish(client, roster.memberName(ownSeat), group, profile.timeout());
         }
         if (topic != null) {
-            System.err.println("A test message for " + (doubted.size() == 1 ? "group " : "each of the groups ") + StatusTables.rangesOf(doubted) + " was acknowledged, in " + topic + ".");
+            System.err.println("A test message for " + (doubted.size() == 1 ? "group " : "each of the groups ")
+                    + StatusTables.rangesOf(doubted) + " was acknowledged, in " + topic + ".");
         }
         return 0;
     }
@@ -150,8 +171,13 @@ print(exchange);
     private static boolean reportGroupsBehind(TallyClient client, GroupNotes notes) {
         List<Integer> behind = client.roster().groups().size() == 1
                 ? List.of()
-                : client.governance().groupsBehind(Duration.ofSeconds(GOVERNANCE_PATIENCE_SECONDS)).join().value();
-        behind.forEach(group -> notes.add(group, "BEHIND. No quorum there says that it has stored"
+                : client.governance()
+                        .groupsBehind(Duration.ofSeconds(GOVERNANCE_PATIENCE_SECONDS))
+                        .join()
+                        .value();
+        behind.forEach(group -> notes.add(
+                group,
+                "BEHIND. No quorum there says that it has stored"
                         + " the latest decisions, so revoked apps and retired keys may still count there. Its nodes must be up,"
                         + " and reach the peer ports of the groups above them."));
         notes.print();
@@ -164,7 +190,9 @@ print(exchange);
         while (true) {
             List<MemberStatus> nodes = client.status(false).join();
             var exchange = new ExchangeStatus(client.roster(), nodes);
-            if (!exchange.allCertifyWithin(GroupHealth.HALTED_MILLIS) || exchange.allCertifyWithin(LATE_MILLIS) || System.nanoTime() - deadline >= 0) {
+            if (!exchange.allCertifyWithin(GroupHealth.HALTED_MILLIS)
+                    || exchange.allCertifyWithin(LATE_MILLIS)
+                    || System.nanoTime() - deadline >= 0) {
                 return exchange;
             }
             Thread.sleep(LATE_MILLIS / 2);

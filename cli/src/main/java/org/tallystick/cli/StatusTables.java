@@ -1,15 +1,17 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.roster.Address;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import org.tallystick.node.monitor.GroupHealth;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.tallystick.client.model.MemberStatus;
-import org.tallystick.ledger.wire.NodeStatus;
-import org.tallystick.ledger.roster.Roster;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.monitor.GroupHealth;
+
 /** The tables of {@code tally status}. */
 final class StatusTables {
     private static final int MOST_UNWELL_SHOWN = 20;
@@ -25,25 +27,45 @@ final class StatusTables {
     /** A row for each member, and then one for each node that is unwell. */
     void printSummary() {
         // Those of the groups that have the least to spare come first.
-        List<MemberStatus> unwell = exchange.nodes.stream().filter(node -> !exchange.isWell(node))
+        List<MemberStatus> unwell = exchange.nodes.stream()
+                .filter(node -> !exchange.isWell(node))
                 .collect(Collectors.groupingBy(MemberStatus::group, TreeMap::new, Collectors.toList()))
-                .values().stream()
+                .values()
+                .stream()
                 .sorted(Comparator.comparingInt(ofGroup -> -ofGroup.size()))
                 .flatMap(List::stream)
                 .toList();
-        var table = new Table("MEMBER", "NODES", "WELL", "NO ANSWER", "CLIENTS", "LEAST DISK FREE", "RELEASES", "UNWELL IN GROUPS");
-        for (List<MemberStatus> own : exchange.nodes.stream().collect(Collectors.groupingBy(MemberStatus::member, TreeMap::new, Collectors.toList())).values()) {
+        var table = new Table(
+                "MEMBER", "NODES", "WELL", "NO ANSWER", "CLIENTS", "LEAST DISK FREE", "RELEASES", "UNWELL IN GROUPS");
+        for (List<MemberStatus> own : exchange.nodes.stream()
+                .collect(Collectors.groupingBy(MemberStatus::member, TreeMap::new, Collectors.toList()))
+                .values()) {
             MemberStatus first = own.getFirst();
             List<NodeStatus> answers = ExchangeStatus.answersOf(own);
-            List<Integer> groups = unwell.stream().filter(node -> node.member() == first.member()).map(MemberStatus::group).sorted().toList();
+            List<Integer> groups = unwell.stream()
+                    .filter(node -> node.member() == first.member())
+                    .map(MemberStatus::group)
+                    .sorted()
+                    .toList();
             table.add(
                     first.memberName(),
                     own.size(),
                     own.size() - groups.size(),
                     own.size() - answers.size(),
-                    answers.stream().mapToLong(status -> status.counters().getOrDefault("clients.connections", 0L)).sum(),
-                    answers.stream().min(Comparator.comparingLong(status -> status.counters().getOrDefault("disk.free-bytes", Long.MAX_VALUE))).map(MaintenanceText::freeSpace).orElse("?"),
-                    answers.stream().map(VersionText::release).distinct().sorted().limit(3).collect(Collectors.joining(",")),
+                    answers.stream()
+                            .mapToLong(status -> status.counters().getOrDefault("clients.connections", 0L))
+                            .sum(),
+                    answers.stream()
+                            .min(Comparator.comparingLong(
+                                    status -> status.counters().getOrDefault("disk.free-bytes", Long.MAX_VALUE)))
+                            .map(MaintenanceText::freeSpace)
+                            .orElse("?"),
+                    answers.stream()
+                            .map(VersionText::release)
+                            .distinct()
+                            .sorted()
+                            .limit(3)
+                            .collect(Collectors.joining(",")),
                     rangesOf(groups));
         }
         table.print();
@@ -51,7 +73,10 @@ final class StatusTables {
             System.out.println();
             printNodes(unwell.subList(0, Math.min(unwell.size(), MOST_UNWELL_SHOWN)));
         }
-        System.out.println("\n" + (unwell.size() > MOST_UNWELL_SHOWN ? "Those are " + MOST_UNWELL_SHOWN + " of the " + unwell.size() + " unwell nodes. " : "")
+        System.out.println("\n"
+                + (unwell.size() > MOST_UNWELL_SHOWN
+                        ? "Those are " + MOST_UNWELL_SHOWN + " of the " + unwell.size() + " unwell nodes. "
+                        : "")
                 + "For more, pass --group N, --member NAME or --all.");
     }
 

@@ -1,8 +1,8 @@
 package org.tallystick.cli;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
+import java.io.IOException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicGrowth;
@@ -16,6 +16,7 @@ import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -32,7 +33,8 @@ final class TopicCommand {
     void create(@Mixin TopicOptions wanted, @Mixin ProfileOptions profile) {
         CreateTopic request = wanted.command();
         try (TallyClient client = profile.connect()) {
-            TopicCreation creation = client.createTopic(placedByLoad(request, client)).join();
+            TopicCreation creation =
+                    client.createTopic(placedByLoad(request, client)).join();
             Topic topic = creation.topic();
             String terms = topic.terms() + ".";
             System.out.println(
@@ -57,24 +59,40 @@ final class TopicCommand {
     /** A topic that exists is asked for as it is, so that the command can be repeated. */
     private static CreateTopic placedByLoad(CreateTopic request, TallyClient client) {
         if (!request.groups().isEmpty()
-                || client.governance().read(catalog -> catalog.roster().groups().size() == 1 || catalog.everCreated(request.name()).isPresent()).join().value()) {
+                || client.governance()
+                        .read(catalog -> catalog.roster().groups().size() == 1
+                                || catalog.everCreated(request.name()).isPresent())
+                        .join()
+                        .value()) {
             return request;
         }
         GroupLoads loads = GroupLoads.ask(client);
-        return loads.isTelling() ? request.inGroups(loads.least(Math.min(request.spread(), request.partitionCount()))) : request;
+        return loads.isTelling()
+                ? request.inGroups(loads.least(Math.min(request.spread(), request.partitionCount())))
+                : request;
     }
 
     @Command(description = "Show a topic's terms, and each partition's group, leader, offsets, size and rate.")
-    int describe(@Parameters(paramLabel = "NAME") String name, @Option(names = "--json", description = "Print the partitions as JSON.") boolean json, @Mixin ProfileOptions profile) throws IOException, InterruptedException {
+    int describe(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--json", description = "Print the partitions as JSON.") boolean json,
+            @Mixin ProfileOptions profile)
+            throws IOException, InterruptedException {
         try (TallyClient client = profile.connect()) {
             Topic found = TopicArguments.find(client, name, null);
             // The member that showed it may have hidden a growth or a change of its terms.
-            Topic topic = client.governance().read(catalog -> catalog.topic(name)).join().value().orElse(found);
+            Topic topic = client.governance()
+                    .read(catalog -> catalog.topic(name))
+                    .join()
+                    .value()
+                    .orElse(found);
             return new TopicDescription(client, topic).print(json) ? 0 : 1;
         }
     }
 
-    @Command(description = "Say who reads your member's encrypted topic from now on, and give it a new key. It takes no vote.")
+    @Command(
+            description =
+                    "Say who reads your member's encrypted topic from now on, and give it a new key. It takes no vote.")
     void readers(
             @Parameters(index = "0", paramLabel = "NAME") String name,
             @Parameters(
@@ -95,7 +113,15 @@ final class TopicCommand {
     @Command(
             description = "Add partitions to your member's topic, while it is in use. They can never be taken away. "
                     + ORDER_OF_KEYS)
-    void grow(@Mixin GrowthOptions wanted, @Option(names = "--spread", paramLabel = "N", description = "Put the new partitions in the N least busy groups.") @Nullable Integer spread, @Mixin ProfileOptions profile) {
+    void grow(
+            @Mixin GrowthOptions wanted,
+            @Option(
+                            names = "--spread",
+                            paramLabel = "N",
+                            description = "Put the new partitions in the N least busy groups.")
+                    @Nullable
+                    Integer spread,
+            @Mixin ProfileOptions profile) {
         GrowTopic request = wanted.command();
         if (spread != null && (spread < 1 || !request.groups().isEmpty())) {
             throw new CommandException("Give either --groups, or a --spread of at least 1.");
@@ -103,7 +129,10 @@ final class TopicCommand {
         try (TallyClient client = profile.connect()) {
             if (spread != null) {
                 client.listTopics().join();
-                request = new GrowTopic(request.topic(), request.partitionCount(), GroupLoads.ask(client).least(spread));
+                request = new GrowTopic(
+                        request.topic(),
+                        request.partitionCount(),
+                        GroupLoads.ask(client).least(spread));
             }
             TopicGrowth growth = client.growTopic(request).join();
             String count = SafeText.count(growth.topic().partitionCount(), "partition");

@@ -1,28 +1,30 @@
 package org.tallystick.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import java.util.ArrayList;
-import org.tallystick.client.model.ClientException;
-import java.util.stream.Collectors;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.tallystick.client.model.Failure;
-import java.util.function.Function;
-import org.tallystick.ledger.roster.LeaderSchedule;
-import java.util.List;
-import org.tallystick.client.model.LogSize;
-import java.util.Map;
-import org.tallystick.client.model.MemberStatus;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.Objects;
-import org.tallystick.ledger.roster.Roster;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
-import org.tallystick.ledger.governance.Topic;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.LogSize;
+import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Roster;
+
 /** What {@code tally topic describe} finds out. Offsets and sizes are certified, and leaders are the word of f + 1 nodes. */
 final class TopicDescription {
     /** The rate is that between two looks, at least this far apart. */
@@ -32,7 +34,15 @@ final class TopicDescription {
     private static final int PARTITIONS_AT_ONCE = 128;
 
     /** A figure is null if it could not be had. */
-    record Row(int partition, int id, int group, @Nullable String leader, @Nullable Long firstOffset, @Nullable Long nextOffset, @Nullable Long bytes, @Nullable Long messagesPerSecond) {}
+    record Row(
+            int partition,
+            int id,
+            int group,
+            @Nullable String leader,
+            @Nullable Long firstOffset,
+            @Nullable Long nextOffset,
+            @Nullable Long bytes,
+            @Nullable Long messagesPerSecond) {}
 
     private record Look(LogSize size, long atNanos) {
         long nextOffset() {
@@ -55,9 +65,11 @@ final class TopicDescription {
     boolean print(boolean asJson) throws IOException, InterruptedException {
         List<Row> rows = rows();
         if (asJson) {
-            System.out.println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(rows));
+            System.out.println(
+                    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(rows));
         } else {
-            System.out.println("The topic " + topic.name() + " belongs to " + topic.owner() + ", and has " + topic.terms() + ".\n");
+            System.out.println("The topic " + topic.name() + " belongs to " + topic.owner() + ", and has "
+                    + topic.terms() + ".\n");
             printTable(rows);
         }
         problems.values().forEach(System.err::println);
@@ -65,12 +77,29 @@ final class TopicDescription {
     }
 
     private void printTable(List<Row> rows) {
-        var table = new Table("PARTITION", "ID", "GROUP", "LEADER", "FIRST OFFSET", "NEXT OFFSET", "SIZE", "MESSAGES/S");
+        var table =
+                new Table("PARTITION", "ID", "GROUP", "LEADER", "FIRST OFFSET", "NEXT OFFSET", "SIZE", "MESSAGES/S");
         for (Row row : rows) {
-            table.add(row.partition, row.id, row.group, shown(row.leader), shown(row.firstOffset), shown(row.nextOffset), row.bytes == null ? "?" : Units.BYTES.roughly(row.bytes), shown(row.messagesPerSecond));
+            table.add(
+                    row.partition,
+                    row.id,
+                    row.group,
+                    shown(row.leader),
+                    shown(row.firstOffset),
+                    shown(row.nextOffset),
+                    row.bytes == null ? "?" : Units.BYTES.roughly(row.bytes),
+                    shown(row.messagesPerSecond));
         }
         if (rows.size() > 1 && problems.isEmpty()) {
-            table.add("all", "", "", "", "", "", Units.BYTES.roughly(sum(rows, Row::bytes)), sum(rows, Row::messagesPerSecond));
+            table.add(
+                    "all",
+                    "",
+                    "",
+                    "",
+                    "",
+                    "",
+                    Units.BYTES.roughly(sum(rows, Row::bytes)),
+                    sum(rows, Row::messagesPerSecond));
         }
         table.print();
     }
@@ -80,26 +109,39 @@ final class TopicDescription {
     }
 
     private static long sum(List<Row> rows, Function<Row, @Nullable Long> figure) {
-        return rows.stream().mapToLong(row -> Objects.requireNonNullElse(figure.apply(row), 0L)).sum();
+        return rows.stream()
+                .mapToLong(row -> Objects.requireNonNullElse(figure.apply(row), 0L))
+                .sum();
     }
 
     private List<Row> rows() throws InterruptedException {
         Map<Integer, Look> before = look();
-        Map<Integer, CompletableFuture<List<MemberStatus>>> nodes = topic.groups().stream().collect(Collectors.toMap(group -> group, group -> client.statusOf(group, true)));
+        Map<Integer, CompletableFuture<List<MemberStatus>>> nodes = topic.groups().stream()
+                .collect(Collectors.toMap(group -> group, group -> client.statusOf(group, true)));
         Thread.sleep(before.isEmpty() ? 0 : SAMPLE_MILLIS);
         Map<Integer, Look> after = before.isEmpty() ? before : look();
         var rows = new ArrayList<Row>();
         for (int index = 0; index < topic.partitionCount(); index++) {
             int id = topic.partitionId(index);
             int group = topic.groupOf(index);
-            String leader = leaderOf(id, group, Objects.requireNonNull(nodes.get(group)).join());
+            String leader =
+                    leaderOf(id, group, Objects.requireNonNull(nodes.get(group)).join());
             Look first = before.get(index);
             Look last = after.get(index);
             if (first == null || last == null) {
                 rows.add(new Row(index, id, group, leader, null, null, null, null));
             } else {
-                long rate = Math.round(Math.max(0, last.nextOffset() - first.nextOffset()) * 1e9 / (last.atNanos - first.atNanos));
-                rows.add(new Row(index, id, group, leader, last.size.span().start().nextOffset(), last.nextOffset(), last.size.bytes(), rate));
+                long rate = Math.round(
+                        Math.max(0, last.nextOffset() - first.nextOffset()) * 1e9 / (last.atNanos - first.atNanos));
+                rows.add(new Row(
+                        index,
+                        id,
+                        group,
+                        leader,
+                        last.size.span().start().nextOffset(),
+                        last.nextOffset(),
+                        last.size.bytes(),
+                        rate));
             }
         }
         return rows;
@@ -114,11 +156,15 @@ final class TopicDescription {
             var _ = client.sizeOf(partition).whenComplete((size, error) -> {
                 if (error != null) {
                     Throwable cause = Tally.unwrap(error);
-                    problems.putIfAbsent(cause instanceof ClientException known ? known.failure() : Failure.UNAVAILABLE, String.valueOf(cause.getMessage()));
+                    problems.putIfAbsent(
+                            cause instanceof ClientException known ? known.failure() : Failure.UNAVAILABLE,
+                            String.valueOf(cause.getMessage()));
                 } else {
                     looks.put(partition.partition(), new Look(size, System.nanoTime()));
                     if (size.span().possiblyStale()) {
-                        problems.putIfAbsent(Failure.UNAVAILABLE, "Too few members answered about " + partition + ", so its figures may be out of date.");
+                        problems.putIfAbsent(
+                                Failure.UNAVAILABLE,
+                                "Too few members answered about " + partition + ", so its figures may be out of date.");
                     }
                 }
                 room.release();
@@ -138,7 +184,8 @@ final class TopicDescription {
                 .sorted(Comparator.reverseOrder())
                 .skip(roster.group(group).maxFaulty())
                 .findFirst()
-                .map(view -> roster.memberName(LeaderSchedule.leader(partition, view, roster.members().size())))
+                .map(view -> roster.memberName(
+                        LeaderSchedule.leader(partition, view, roster.members().size())))
                 .orElse(null);
     }
 }

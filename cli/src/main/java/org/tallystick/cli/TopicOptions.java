@@ -58,7 +58,11 @@ final class TopicOptions {
             description = "Spread its partitions over up to N groups, if it is too busy for one. Default: 1.")
     private int spread = 1;
 
-    @Option(names = "--groups", paramLabel = "N", split = ",", description = "The groups that take its partitions in turn. Default: the least busy ones.")
+    @Option(
+            names = "--groups",
+            paramLabel = "N",
+            split = ",",
+            description = "The groups that take its partitions in turn. Default: the least busy ones.")
     private List<Integer> groups = new ArrayList<>();
 
     @Option(
@@ -85,9 +89,9 @@ final class TopicOptions {
 
     CreateTopic command() {
         if (spread != 1 && !groups.isEmpty()) {
- throw new CommandException("Give only one of --spread and --groups.");
- }
- var command = new CreateTopic(
+            throw new CommandException("Give only one of --spread and --groups.");
+        }
+        var command = new CreateTopic(
                 name,
                 partitions,
                 new Retention(millis, bytes, leastMillis),
@@ -95,7 +99,8 @@ final class TopicOptions {
                 spread,
                 publishers,
                 readers,
-                false, isEncrypted);
- return groups.isEmpty() ? command : command.inGroups(groups);
+                false,
+                isEncrypted);
+        return groups.isEmpty() ? command : command.inGroups(groups);
     }
 }

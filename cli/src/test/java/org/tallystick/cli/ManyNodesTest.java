@@ -1,28 +1,29 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.roster.Address;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
-import org.tallystick.ledger.roster.Group;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.ledger.roster.Member;
-import org.tallystick.client.model.MemberStatus;
-import org.tallystick.ledger.roster.NodeEntry;
-import org.tallystick.ledger.wire.NodeStatus;
-import java.io.PrintStream;
-import org.tallystick.ledger.crypto.PrivateKeys;
 import java.util.Random;
-import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.crypto.SigningKey;
-import java.nio.charset.StandardCharsets;
-import org.tallystick.ledger.wire.Standing;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.Standing;
 
 /** What the commands make of the answers of 980 nodes. */
 class ManyNodesTest {
@@ -35,8 +36,16 @@ class ManyNodesTest {
         var address = new Address("localhost", 1);
         return Roster.founding(
                 "test",
-                IntStream.range(0, MEMBERS).mapToObj(i -> new Member("member-" + i, SigningKey.generate(random).verifyingKey())).toList(),
-                Stream.generate(() -> new Group(Stream.generate(() -> new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address)).limit(MEMBERS).toList())).limit(GROUPS).toList());
+                IntStream.range(0, MEMBERS)
+                        .mapToObj(i -> new Member(
+                                "member-" + i, SigningKey.generate(random).verifyingKey()))
+                        .toList(),
+                Stream.generate(() -> new Group(Stream.generate(() -> new NodeEntry(
+                                        PrivateKeys.generate(random).publicKeys(), address, address))
+                                .limit(MEMBERS)
+                                .toList()))
+                        .limit(GROUPS)
+                        .toList());
     }
 
     /** @param countersOf by group and member. A node without any does not answer */
@@ -45,8 +54,22 @@ class ManyNodesTest {
         for (int group = 0; group < GROUPS; group++) {
             for (int member = 0; member < MEMBERS; member++) {
                 Map<String, Long> counters = countersOf.apply(group, member);
-                var status = new NodeStatus(Standing.CURRENT, 40 + group, 0, 0, MEMBERS, 0, 0, 0, 0, Collections.nCopies(MEMBERS, true), List.of(), counters, Map.of());
-                nodes.add(new MemberStatus(group, member, ROSTER.memberName(member), counters.isEmpty() ? null : status));
+                var status = new NodeStatus(
+                        Standing.CURRENT,
+                        40 + group,
+                        0,
+                        0,
+                        MEMBERS,
+                        0,
+                        0,
+                        0,
+                        0,
+                        Collections.nCopies(MEMBERS, true),
+                        List.of(),
+                        counters,
+                        Map.of());
+                nodes.add(
+                        new MemberStatus(group, member, ROSTER.memberName(member), counters.isEmpty() ? null : status));
             }
         }
         return nodes;

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.model.LogSize;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +16,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Identity;
+import org.tallystick.client.model.LogSize;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
@@ -193,11 +193,11 @@ public final class TallyClient implements AutoCloseable {
     }
 
     /** Like {@link #spanOfOffsets}, with the bytes that the partition keeps. */
- public CompletableFuture<LogSize> sizeOf(TopicPartition partition) {
- return call(() -> driver.engine.queries().sizeOf(partition));
- }
+    public CompletableFuture<LogSize> sizeOf(TopicPartition partition) {
+        return call(() -> driver.engine.queries().sizeOf(partition));
+    }
 
- /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
+    /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
     public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition partition, long offset) {
         return call(() -> driver.engine.queries().receiptAt(partition, offset));
     }

@@ -111,7 +111,9 @@ public final class JsonSection {
         JsonNode list = required(name);
         try {
             MalformedException.require(list.isArray(), "it is no list");
-            return IntStream.range(0, list.size()).mapToObj(i -> Address.parse(list.get(i).asText())).toList();
+            return IntStream.range(0, list.size())
+                    .mapToObj(i -> Address.parse(list.get(i).asText()))
+                    .toList();
         } catch (MalformedException e) {
             throw wrong(name, "must be a list of host:port");
         }

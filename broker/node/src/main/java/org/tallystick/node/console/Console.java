@@ -1,6 +1,5 @@
 package org.tallystick.node.console;
 
-import org.tallystick.ledger.roster.Address;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,6 +18,7 @@ import org.tallystick.config.RosterFile;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
@@ -62,7 +62,7 @@ public final class Console {
     private final Seat seat;
     private final Sources sources;
     private final OwnNodes ownNodes;
- private final LeaderCache leaders;
+    private final LeaderCache leaders;
     private final GovernanceView governanceView;
     private final ChainPages chainPages;
 
@@ -70,7 +70,7 @@ public final class Console {
         this.seat = seat;
         this.sources = sources;
         ownNodes = new OwnNodes(seat, ownAddresses);
- leaders = new LeaderCache(sources.replica);
+        leaders = new LeaderCache(sources.replica);
         governanceView = new GovernanceView(seat, sources.history);
         chainPages = new ChainPages(sources.history, sources.roster, consoleAccess);
     }
@@ -85,7 +85,7 @@ public final class Console {
                 .getLocally("/roster.json", _ -> json(new RosterFile(sources.roster.get(), List.of()).toJson()))
                 .getLocally("/console/overview", this::overview)
                 .getLocally("/console/nodes", _ -> nodes())
-.getLocally("/console/governance", _ -> fromStore(() -> json(governanceView.summary())))
+                .getLocally("/console/governance", _ -> fromStore(() -> json(governanceView.summary())))
                 .getLocally("/console/chain", uri -> fromStore(() -> chain(uri)))
                 .getLocally("/console/evidence", _ -> cases())
                 .getLocally(EVIDENCE, uri -> caseFile(uri.getPath().substring(EVIDENCE.length())));
@@ -104,7 +104,8 @@ public final class Console {
     private Response nodes() {
         HealthSampler health = sources.health;
         String problem = health.whyNotReady().orElse(null);
-        var state = OwnNodes.State.of(health.whyUnhealthy().isEmpty(), health.whyHalted().isPresent(), problem == null);
+        var state = OwnNodes.State.of(
+                health.whyUnhealthy().isEmpty(), health.whyHalted().isPresent(), problem == null);
         var own = new OwnNodes.Row(seat.groupId(), null, state, problem);
         return json(ownNodes.all(sources.roster.get().groups().size(), own, Json.MAPPER));
     }

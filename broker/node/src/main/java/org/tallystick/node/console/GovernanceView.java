@@ -1,6 +1,5 @@
 package org.tallystick.node.console;
 
-import org.tallystick.ledger.governance.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Difference;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Seat;
@@ -30,7 +30,7 @@ final class GovernanceView {
             String name,
             String owner,
             List<Placement> placements,
- int partitions,
+            int partitions,
             List<Integer> groups,
             long retentionMillis,
             long retentionBytes,

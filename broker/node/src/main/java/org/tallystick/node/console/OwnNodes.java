@@ -1,20 +1,22 @@
 package org.tallystick.node.console;
 
-import org.tallystick.ledger.roster.Address;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import org.tallystick.ledger.log.Limits;
+import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import org.tallystick.ledger.roster.Seat;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Seat;
+
 /** What the member's nodes in all the groups say at {@code /ready}. They are asked only while somebody looks. */
 final class OwnNodes {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -37,7 +39,11 @@ final class OwnNodes {
     }
 
     /** @param address null for this node, and for one that is not listed */
-    record Row(int group, @Nullable String address, State state, @Nullable String problem) {}
+    record Row(
+            int group,
+            @Nullable String address,
+            State state,
+            @Nullable String problem) {}
 
     private final Seat seat;
     private final List<Address> addresses;
@@ -53,9 +59,13 @@ final class OwnNodes {
     /** Any number of pages share one round of questions. */
     synchronized List<Row> all(int groups, Row own, ObjectMapper json) {
         if (latest.size() != groups || System.nanoTime() - askedAtNanos > PATIENCE.toNanos()) {
-            try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).build()) {
+            try (HttpClient http = HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .build()) {
                 List<CompletableFuture<Row>> answers = IntStream.range(0, groups)
-                        .mapToObj(group -> group == own.group ? CompletableFuture.completedFuture(own) : ask(http, group, json))
+                        .mapToObj(group ->
+                                group == own.group ? CompletableFuture.completedFuture(own) : ask(http, group, json))
                         .toList();
                 latest = answers.stream().map(CompletableFuture::join).toList();
                 // Closing would wait for a node that has frozen.
@@ -77,7 +87,8 @@ final class OwnNodes {
                         HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES)))
                 .thenApply(response -> rowOf(group, address, response.body(), json))
                 .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(_ -> new Row(group, address, State.NO_ANSWER, "It is down, or this machine cannot reach its httpListen."));
+                .exceptionally(_ -> new Row(
+                        group, address, State.NO_ANSWER, "It is down, or this machine cannot reach its httpListen."));
     }
 
     private Row rowOf(int group, String address, String body, ObjectMapper json) {
@@ -90,9 +101,13 @@ final class OwnNodes {
         if (!answer.path("exchange").asText().equals(seat.roster().exchange().toString())
                 || !answer.path("member").asText().equals(seat.roster().memberName(seat.member()))
                 || answer.path("group").asInt(-1) != group) {
-            return new Row(group, address, State.NO_ANSWER, "Something else answers there. Check ownNodes in node.json.");
+            return new Row(
+                    group, address, State.NO_ANSWER, "Something else answers there. Check ownNodes in node.json.");
         }
-        State state = State.of(answer.path("healthy").asBoolean(), answer.path("halted").asBoolean(), answer.path("ok").asBoolean());
+        State state = State.of(
+                answer.path("healthy").asBoolean(),
+                answer.path("halted").asBoolean(),
+                answer.path("ok").asBoolean());
         return new Row(group, address, state, answer.path("problem").textValue());
     }
 }

@@ -1,7 +1,7 @@
 package org.tallystick.node.console;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -51,7 +51,7 @@ public final class TrafficHistory {
         FunctionCounter.builder("messages.certified", this, history -> history.records)
                 .register(meters);
         Gauge.builder("messages.recent-rate", this, TrafficHistory::recentRate).register(meters);
- timer.every(Duration.ofSeconds(1), this::endSecond);
+        timer.every(Duration.ofSeconds(1), this::endSecond);
     }
 
     /** On the replica's thread. It samples one batch a turn, so its cost does not grow with the traffic. */
@@ -68,7 +68,12 @@ public final class TrafficHistory {
 
     /** The median, so that catching up does not pass for load. */
     private synchronized double recentRate() {
-        return seconds.stream().mapToDouble(Second::messages).sorted().skip(seconds.size() / 2).findFirst().orElse(0);
+        return seconds.stream()
+                .mapToDouble(Second::messages)
+                .sorted()
+                .skip(seconds.size() / 2)
+                .findFirst()
+                .orElse(0);
     }
 
     synchronized List<Second> since(long millis) {

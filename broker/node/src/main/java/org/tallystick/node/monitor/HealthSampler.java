@@ -146,7 +146,7 @@ public final class HealthSampler {
     }
 
     /** Only what is wrong with this process itself. The others' failures never make it unhealthy. */
-    Optional<String> whyUnhealthy() {
+    public Optional<String> whyUnhealthy() {
         long silentMicros = (System.nanoTime() - last.atNanos) / 1000;
         long waitingMicros = flushWaitingMicros.getAsLong();
         if (silentMicros > STUCK_MICROS) {

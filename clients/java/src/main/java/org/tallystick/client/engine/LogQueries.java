@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.client.model.LogSize;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +28,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Header;
+import org.tallystick.client.model.LogSize;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Position;
@@ -75,10 +75,10 @@ public final class LogQueries {
     }
 
     public CompletableFuture<LogSize> sizeOf(TopicPartition name) {
- return in(name, this::extent).thenApply(extent -> new LogSize(extent.span(), extent.keptBytes()));
- }
+        return in(name, this::extent).thenApply(extent -> new LogSize(extent.span(), extent.keptBytes()));
+    }
 
- /** Adds the last batch with messages to a position at a checkpoint. If no member shows that in time, it stays as it is. */
+    /** Adds the last batch with messages to a position at a checkpoint. If no member shows that in time, it stays as it is. */
     CompletableFuture<Position> withLastMessages(Position checkpoint) {
         var last = new LastMessages(trusted, checkpoint);
         long offset = checkpoint.nextOffset() - 1;

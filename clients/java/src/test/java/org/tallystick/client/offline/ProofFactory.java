@@ -308,7 +308,10 @@ final class ProofFactory {
             throws InvalidProofException {
         PrivateKeys node = PrivateKeys.generate(random);
         var holder = new Member(name, authority.verifyingKey());
-        EpochProof link = link(change(member, holder, keepsCredentials, node), TIME_MILLIS + 1000, QUORUM);
+        EpochProof link = link(
+                change(member, holder, keepsCredentials, node),
+                TIME_MILLIS + Math.max(1000, governance.height()),
+                QUORUM);
         roster = link.extend(roster);
         governance = link.batch().head();
         authorities.set(member, authority);

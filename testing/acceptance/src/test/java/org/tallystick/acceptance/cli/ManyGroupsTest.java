@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.tallystick.client.model.Message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import org.tallystick.client.Publisher;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
@@ -111,8 +111,10 @@ class ManyGroupsTest {
     @Test
     void aTopicGrowsIntoAGroupThatItsRunningAppsHaveNeverHeardOf() throws Exception {
         tally("topic create customs.orders --publishers * --readers *").succeeded();
-        try (TallyClient reader = newClient(); Subscriber subscriber = reader.newSubscriber();
-                TallyClient writer = newClient(); Publisher publisher = writer.newPublisher(PublisherOptions.DEFAULT)) {
+        try (TallyClient reader = newClient();
+                Subscriber subscriber = reader.newSubscriber();
+                TallyClient writer = newClient();
+                Publisher publisher = writer.newPublisher(PublisherOptions.DEFAULT)) {
             subscriber.subscribe("customs.orders", Start.end()).join();
             OutgoingMessage order = OutgoingMessage.of("customs.orders", new byte[1]);
             publisher.send(order).join();
@@ -122,8 +124,11 @@ class ManyGroupsTest {
             tally("topic grow customs.orders --partitions 2 --groups 2").succeeded();
             Receipt receipt = publisher.send(order.withPartition(1)).join();
 
-            assertThat(Receipt.verified(receipt.encode(), exchange.roster()).group()).isEqualTo(2);
-            assertThat(subscriber.poll(Duration.ofMinutes(1))).extracting(Message::partition).containsExactly(1);
+            assertThat(Receipt.verified(receipt.encode(), exchange.roster()).group())
+                    .isEqualTo(2);
+            assertThat(subscriber.poll(Duration.ofMinutes(1)))
+                    .extracting(Message::partition)
+                    .containsExactly(1);
         }
     }
 

@@ -89,12 +89,15 @@ public final class ProvenCheckpoint implements Inquiry {
     }
 
     /** Of the batches between the trim point and the checkpoint. */
- public long keptBytes() {
- CertifiedCheckpoint newest = newest();
- return newest == null ? 0 : newest.checkpoint().here().totalBytes() - newest.checkpoint().start().totalBytes();
- }
+    public long keptBytes() {
+        CertifiedCheckpoint newest = newest();
+        return newest == null
+                ? 0
+                : newest.checkpoint().here().totalBytes()
+                        - newest.checkpoint().start().totalBytes();
+    }
 
- public ChainHead trimPoint() {
+    public ChainHead trimPoint() {
         CertifiedCheckpoint newest = newest();
         return newest == null ? head() : newest.checkpoint().start().head();
     }
