@@ -1,5 +1,8 @@
 package org.tallystick.ledger.trust;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.List;
@@ -34,6 +37,12 @@ public record RosterProof(
     /** Half of what a file may have. */
     private static final int MAX_CHANGES_BYTES = 16 * Limits.MIB;
 
+    /** Changes with that hash have led from the one roster to the other. */
+    private record Extension(Roster known, Digest changes, Roster latest) {}
+
+    /** Files that are checked one after another bring the same changes. It changes no verdict either. */
+    private static final AtomicReferenceArray<@Nullable Extension> EXTENSIONS = new AtomicReferenceArray<>(16);
+
     public RosterProof {
         MalformedException.require(neededEpoch == 0 || changes.isEmpty(), "a file that names an epoch has no changes");
     }
@@ -59,11 +68,22 @@ public record RosterProof(
     }
 
     /** The later of that roster and the one that this proves. */
-    public Roster extend(Roster known) throws InvalidProofException {
+    @SuppressWarnings("ReferenceEquality")
+ public Roster extend(Roster known) throws InvalidProofException {
         if (neededEpoch > known.epoch()) {
             throw InvalidProofException.needsRoster(neededEpoch, known.epoch());
         }
-        return EpochProof.extend(known, changes);
+        if (changes.stream().allMatch(change -> change.epoch() <= known.epoch())) {
+            return known;
+        }
+        int slot = changes.size() % EXTENSIONS.length();
+        Digest digest = MerkleTree.leafHash(out -> out.list(changes));
+        Extension last = EXTENSIONS.get(slot);
+        if (last == null || last.known != known || !last.changes.equals(digest)) {
+            last = new Extension(known, digest, EpochProof.extend(known, changes));
+            EXTENSIONS.set(slot, last);
+        }
+        return last.latest;
     }
 
     public Verifier verifierFor(Roster known, int group) throws InvalidProofException {
