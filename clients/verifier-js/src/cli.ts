@@ -3,6 +3,7 @@
 
 import { closeSync, openSync, readFileSync, readSync } from "node:fs";
 import { check, Invalid, readRoster, type Source } from "./index.js";
+import { useOpenSsl } from "./openssl.js";
 
 function sourceOfFile(descriptor: number): Source {
   return (length) => {
@@ -38,4 +39,5 @@ function main([rosterFile, ...files]: string[]): number {
   }
 }
 
+useOpenSsl();
 process.exitCode = main(process.argv.slice(2));

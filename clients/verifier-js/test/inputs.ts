@@ -5,6 +5,7 @@
 import { readFileSync, writeSync } from "node:fs";
 import { join } from "node:path";
 import { check, readRoster, type Roster, verifyEd25519 } from "../src/index.js";
+import { verifyByOpenSsl } from "../src/openssl.js";
 import { type Bytes, concat, u32 } from "../src/wire.js";
 import { Signer } from "./crafted.js";
 import { Dice, Flaws } from "./dice.js";
@@ -35,6 +36,7 @@ function judgeFile(sort: string, about: string, file: Bytes, roster: string, ros
 
 function judgeSignature(sort: string, about: string, key: Bytes, message: Bytes, signature: Bytes): void {
   const verdict = { valid: verifyEd25519(key, message, signature) };
+  if (verifyByOpenSsl(key, message, signature) !== verdict.valid) throw new Error(`OpenSSL differs on: ${about}`);
   print({ sort, about, key: base64(key), message: base64(message), signature: base64(signature), verdict });
 }
 

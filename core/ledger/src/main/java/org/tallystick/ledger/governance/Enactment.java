@@ -11,6 +11,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Amendment;
@@ -112,8 +113,12 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
         if (objection != null) {
             throw new MalformedException(objection);
         }
-        return roster.with(
-                new Amendment(enactment.change(), batch.height(), batch.header().level(), followsARecovery, proof));
+        return roster.with(new Amendment(
+                enactment.change(),
+                batch.height(),
+                batch.header().level() == FormatLevel.FIRST,
+                followsARecovery,
+                proof));
     }
 
     /** Why it would have no effect in a batch of that time, or null if it would have one. */

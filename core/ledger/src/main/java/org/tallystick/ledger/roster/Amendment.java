@@ -2,24 +2,23 @@ package org.tallystick.ledger.roster;
 
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.log.FormatLevel;
 
 /**
  * A change that has taken effect.
  *
  * @param height that of the governance batch that enacted it. A batch judged under this height or a later one is of its epoch
- * @param level that batch's format level
+ * @param isOfFirstLevel whether that batch is of format level 1
  * @param followsARecovery true if it was certified after a recovery of group 0, so that its height may be one that was lost
  * @param proof what shows it to somebody who has the roster before it. Null where it was read from the governance log
  */
 public record Amendment(
         SeatChange change,
         long height,
-        int level,
+        boolean isOfFirstLevel,
         boolean followsARecovery,
         @Nullable Encodable proof) {
     public Amendment(SeatChange change, long height, @Nullable Encodable proof) {
-        this(change, height, FormatLevel.LATEST, false, proof);
+        this(change, height, false, false, proof);
     }
 
     /** One change has many proofs, as any quorum may certify it. */

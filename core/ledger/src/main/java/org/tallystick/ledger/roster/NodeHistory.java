@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.VerifyingKey;
-import org.tallystick.ledger.log.FormatLevel;
 
 /** The changes that have listed one node, from the last one back. */
 final class NodeHistory {
@@ -21,7 +20,7 @@ final class NodeHistory {
         this.earlier = earlier;
         this.entry = entry;
         this.epoch = amendment.change().epoch();
-        this.isOfFirstLevel = amendment.level() == FormatLevel.FIRST;
+        this.isOfFirstLevel = amendment.isOfFirstLevel();
         if (earlier != null) {
             earlier.periods = null;
         }

@@ -1,16 +1,16 @@
 package org.tallystick.ledger.trust;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.MerkleTree;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -69,7 +69,7 @@ public record RosterProof(
 
     /** The later of that roster and the one that this proves. */
     @SuppressWarnings("ReferenceEquality")
- public Roster extend(Roster known) throws InvalidProofException {
+    public Roster extend(Roster known) throws InvalidProofException {
         if (neededEpoch > known.epoch()) {
             throw InvalidProofException.needsRoster(neededEpoch, known.epoch());
         }

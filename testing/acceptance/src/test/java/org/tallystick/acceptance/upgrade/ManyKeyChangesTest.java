@@ -47,11 +47,11 @@ class ManyKeyChangesTest {
                     .succeeded();
             sample.tally("verify whole --roster founding.json").succeeded();
             assertThat(sample.tally("verify small --roster founding.json")
-                            .failedSaying("roster of epoch 1 or later")
+                            .failedSaying("roster of epoch 9 or later")
                             .err())
                     .doesNotContain("altered");
             SecondVerifier.check(sample.folder, "founding.json", List.of("small"))
-                    .failedSaying("roster of epoch 1 or later");
+                    .failedSaying("roster of epoch 9 or later");
         }
     }
 
