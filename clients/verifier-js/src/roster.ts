@@ -36,6 +36,8 @@ export interface Tenure {
 
 /** An exchange's members from the founding up to some epoch. It never changes; `with…` gives another. */
 export class Roster {
+  private readonly knownTenures = new Map<string, Tenure[]>();
+
   constructor(
     readonly name: string,
     readonly exchange: Bytes,
@@ -124,6 +126,13 @@ export class Roster {
 
   /** Every signing key that a node has had, newest first. */
   tenures(group: number, member: number): Tenure[] {
+    const node = `${group}/${member}`;
+    const tenures = this.knownTenures.get(node) ?? this.findTenures(group, member);
+    this.knownTenures.set(node, tenures);
+    return tenures;
+  }
+
+  private findTenures(group: number, member: number): Tenure[] {
     const nodes = group === this.chartered?.group ? this.chartered.nodes : this.foundingGroups[group];
     const node = nodes?.[member];
     must(node !== undefined, `the roster has no node of member ${member} in group ${group}`);
