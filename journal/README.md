@@ -35,9 +35,11 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
-| [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Holds |
+| [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Amended by [any-number-of-changes](any-number-of-changes.md) |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
 | [growing-a-topic](growing-a-topic.md) | A topic grows by a further placement, which every node announces to its clients. | Holds |
+| [placing-by-load](placing-by-load.md) | The command picks a topic's groups by their messages, bytes and partitions together. | Holds |
+| [summing-up-many-nodes](summing-up-many-nodes.md) | `status` and the console sum nodes up by member, and `describe` rests on certified figures. | Holds |
 | [ageing-in-strides](ageing-in-strides.md) | Records age only by the time that checkpoints witness, so a leap of the clocks trims nothing. | Holds |
 
 ## Leaders and progress
@@ -75,6 +77,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [private-topics](private-topics.md) | A new topic is private, a shared one has a least age, and a gateway serves no unlisted common name of a rival. | Holds |
 | [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
+| [any-number-of-changes](any-number-of-changes.md) | Counters go by a node's own keys, and a receipt stands alone unless it is asked to be small. | Holds |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |
 | [confirming-a-revocation](confirming-a-revocation.md) | A decision is confirmed only once every group has stored it, and there is no lease. | Holds |

@@ -20,3 +20,16 @@ An export of 60,000 messages, each with its own signature, took 4.2 s before and
 
 A folder of 20,000 receipts that share no publisher's signature took 2.2 to 2.5 s, and 16 to 19 s of CPU. Of that the compiler took 38% and signatures 7%. Most of the rest was code that the compiler had yet to reach,
 so it was left alone.
+
+## Receipts that share nothing, and old rosters
+
+These are single runs over 30,000 receipts of 1 KiB, each with six signatures of its own, on four processors of a busy machine. They include the JVM's start.
+
+| Receipts | Roster | Seconds | CPU-seconds |
+|---|---|---|---|
+| Of epoch 0, on four pinned cores | The same | 6.9 | 23 |
+| The same, not pinned | The same | 4.5 | 18 |
+| With seven changes, on four pinned cores | The founding one | 26.2 | 93 |
+| The same, not pinned, once the result of those changes is kept | The founding one | 5.7 | 23 |
+
+Each receipt had its changes' approvals verified again. The last results are now kept by the hash of the changes. Of the remaining 0.6 ms a receipt, about half are its six signatures.

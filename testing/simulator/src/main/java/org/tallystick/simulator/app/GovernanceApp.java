@@ -3,6 +3,7 @@ package org.tallystick.simulator.app;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.tallystick.client.engine.AdminEngine;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
@@ -14,6 +15,7 @@ import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.world.Milestone;
@@ -69,10 +71,17 @@ public final class GovernanceApp {
             whenEnacted.run();
             return;
         }
+        // An approval lapses when its authority key is retired, and that member then approves again.
+        Roster roster = context.keyring().latest();
+        List<String> approvers = decision.side(true, roster);
         Invariant.P6_NO_FALSE_FAILURE.require(
-                decision.countedVotes().size() < founders.quorum() && decision.state() == Decision.State.OPEN,
+                approvers.size() < founders.quorum() && decision.state() == Decision.State.OPEN,
                 () -> "not enacted: " + decision);
-        int next = (decision.motion().proposer() + decision.countedVotes().size()) % founders.size();
+        int next = IntStream.range(0, founders.size())
+                .map(step -> (decision.motion().proposer() + step) % founders.size())
+                .filter(member -> !approvers.contains(roster.memberName(member)))
+                .findFirst()
+                .orElseThrow();
         submit(
                 next,
                 (admin, key) -> admin.vote(MotionVote.sign(
