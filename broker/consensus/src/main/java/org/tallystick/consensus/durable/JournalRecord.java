@@ -79,6 +79,12 @@ public sealed interface JournalRecord {
      */
     record Skipped(LogStart start) implements JournalRecord {}
 
+    /**
+     * The partition is taken up above its certified height, and the batches in between lie in cold history. The checkpoint that follows
+     * is held and certified in the same flush.
+     */
+    record Resumed(ResumePoint point) implements JournalRecord {}
+
     /** The view that the replica is in, and the highest that it ever asked for. It replaces the partition's last one. */
     record View(int partition, long view, long askedView) implements JournalRecord {}
 
@@ -137,6 +143,9 @@ public sealed interface JournalRecord {
 
     /** The highest counter seen from a peer. It replaces that signer's last one. */
     record Witnessed(Signed<Statement.Progress> progress) implements JournalRecord {}
+
+    /** A higher one, whose signature may be bad. It is kept beside that peer's {@link Witnessed}, until the next record of either kind. */
+    record WitnessedUnchecked(Signed<Statement.Progress> progress) implements JournalRecord {}
 
     /** Whether the replica has forgotten votes, and has yet to rejoin every partition. */
     record Amnesia(boolean isPresent) implements JournalRecord {}
