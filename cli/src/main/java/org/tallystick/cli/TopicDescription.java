@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.LogSize;
 import org.tallystick.client.model.MemberStatus;
+import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -44,7 +44,7 @@ final class TopicDescription {
             @Nullable Long bytes,
             @Nullable Long messagesPerSecond) {}
 
-    private record Look(LogSize size, long atNanos) {
+    private record Look(PartitionSize size, long atNanos) {
         long nextOffset() {
             return size.span().end().nextOffset();
         }

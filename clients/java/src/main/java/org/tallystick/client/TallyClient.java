@@ -18,10 +18,10 @@ import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.Identity;
-import org.tallystick.client.model.LogSize;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
@@ -196,7 +196,7 @@ public final class TallyClient implements AutoCloseable {
     }
 
     /** Like {@link #spanOfOffsets}, with the bytes that the partition keeps. */
-    public CompletableFuture<LogSize> sizeOf(TopicPartition partition) {
+    public CompletableFuture<PartitionSize> sizeOf(TopicPartition partition) {
         return call(() -> driver.engine.queries().sizeOf(partition));
     }
 

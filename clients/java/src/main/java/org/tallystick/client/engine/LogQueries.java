@@ -28,9 +28,9 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Header;
-import org.tallystick.client.model.LogSize;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -74,8 +74,8 @@ public final class LogQueries {
         return in(name, this::extent).thenApply(Extent::span);
     }
 
-    public CompletableFuture<LogSize> sizeOf(TopicPartition name) {
-        return in(name, this::extent).thenApply(extent -> new LogSize(extent.span(), extent.keptBytes()));
+    public CompletableFuture<PartitionSize> sizeOf(TopicPartition name) {
+        return in(name, this::extent).thenApply(extent -> new PartitionSize(extent.span(), extent.keptBytes()));
     }
 
     /** Adds the last batch with messages to a position at a checkpoint. If no member shows that in time, it stays as it is. */
