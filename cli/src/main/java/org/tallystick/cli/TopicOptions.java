@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -57,6 +59,13 @@ final class TopicOptions {
     private int spread = 1;
 
     @Option(
+            names = "--groups",
+            paramLabel = "N",
+            split = ",",
+            description = "The groups that take its partitions in turn. Default: the least busy ones.")
+    private List<Integer> groups = new ArrayList<>();
+
+    @Option(
             names = "--publishers",
             paramLabel = "LIST",
             description = "Who may publish. Default: the owner's apps. Adding to it later takes a quorum."
@@ -79,7 +88,10 @@ final class TopicOptions {
     private boolean isEncrypted;
 
     CreateTopic command() {
-        return new CreateTopic(
+        if (spread != 1 && !groups.isEmpty()) {
+            throw new CommandException("Give only one of --spread and --groups.");
+        }
+        var command = new CreateTopic(
                 name,
                 partitions,
                 new Retention(millis, bytes, leastMillis),
@@ -89,5 +101,6 @@ final class TopicOptions {
                 readers,
                 false,
                 isEncrypted);
+        return groups.isEmpty() ? command : command.inGroups(groups);
     }
 }

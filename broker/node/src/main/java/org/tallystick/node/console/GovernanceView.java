@@ -11,6 +11,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Difference;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Seat;
@@ -28,7 +29,7 @@ final class GovernanceView {
     record TopicRow(
             String name,
             String owner,
-            int firstPartition,
+            List<Placement> placements,
             int partitions,
             List<Integer> groups,
             long retentionMillis,
@@ -117,7 +118,7 @@ final class GovernanceView {
         return new TopicRow(
                 topic.name(),
                 topic.owner(),
-                topic.firstPartition(),
+                topic.placements(),
                 topic.partitionCount(),
                 topic.groups(),
                 topic.retention().millis(),
