@@ -32,6 +32,7 @@ use_cache() {
     [[ -r $cache/classpath && -r $file && ! "${TALLY_JAVA_OPTS:-} ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-}" =~ $rivals ]] || return 0
     IFS= read -r classpath <"$cache/classpath"
     options+=("-XX:AOTCache=$file" -XX:+UseCompactObjectHeaders '-Xlog:aot*=off,cds*=off')
+    options+=("-Djava.library.path=$cache" -Dcom.amazon.corretto.crypto.provider.useExternalLib=true)
 }
 
 # Takes $cache for this process to fill, and deletes the outdated ones. It fails if another has taken it.

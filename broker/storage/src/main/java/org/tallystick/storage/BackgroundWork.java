@@ -41,6 +41,12 @@ final class BackgroundWork {
     /** Expired files are kept for reuse if the next archive pass is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
+    /**
+     * After a crash under load, expired history waits this long unless the disk is short. Freeing it would take a fifth of the CPU
+     * while publishers wait for code that is not yet compiled. See journal/a-restart-under-load.md.
+     */
+    private static final long RESTART_MILLIS = 20_000;
+
     private static final int JOURNAL_PER_COST = 20;
     private static final int THRIFTY_SECONDS = 10;
 
@@ -67,6 +73,7 @@ final class BackgroundWork {
 
     private volatile boolean hasRoom = true;
     private volatile boolean isStopped;
+    private final AtomicLong restartLeftMillis;
 
     BackgroundWork(
             Disk disk,
@@ -87,6 +94,7 @@ final class BackgroundWork {
         long headStartBytes = (long) options.archivePassBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
         journalBytesAtLastCall = new AtomicLong(journalBytes.get());
+        restartLeftMillis = new AtomicLong(outcome.unsavedBytes() >= APPLYING_DUE_BYTES ? RESTART_MILLIS : 0);
         lastArchivePass = () -> outcome.memory().lastArchivePass(outcome.archive(), outcome.stateFiles());
         BackgroundTask.Work archivePass = () -> {
             replayLimit.onPassBegun();
@@ -115,6 +123,7 @@ final class BackgroundWork {
     void onTime(long millis, boolean isRoomLeft) {
         hasRoom = isRoomLeft;
         replayLimit.onTime(millis);
+        restartLeftMillis.updateAndGet(left -> isRoomLeft ? Math.max(0, left - millis) : 0);
         long bytes = journalBytes.get();
         long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, millis);
         boolean isPassNear = perSecond >= options.archivePassBytes() / SPARES_WAIT_SECONDS;
@@ -124,7 +133,9 @@ final class BackgroundWork {
         archive.onTime(millis, perSecond, isRoomLeft);
         // A full store may get no more appends.
         scheduleWhatIsDue();
-        reclaiming.schedule();
+        if (restartLeftMillis.get() == 0) {
+            reclaiming.schedule();
+        }
     }
 
     void scheduleWhatIsDue() {
@@ -140,7 +151,9 @@ final class BackgroundWork {
         if (isUrgent || (!isTight && archiving.behind() >= dueBytes + options.archivePassBytes() / 4)) {
             helpers.forEach(helper -> helper.scheduleIfBehindBy(options.archivePassBytes() / 16));
         }
-        reclaiming.scheduleIfBehindBy(options.archivePassBytes() / 8);
+        if (restartLeftMillis.get() == 0) {
+            reclaiming.scheduleIfBehindBy(options.archivePassBytes() / 8);
+        }
     }
 
     /**

@@ -35,14 +35,18 @@ public final class Rehearsal {
         tally(folder, "topic create rehearsal --partitions 4");
         publish(folder);
         tally(folder, "status");
+        var load = new RehearsedLoad(folder);
+        load.publish(40_000);
 
         // A change of leaders, and then a restart that replays a journal and catches up.
         nodes.getLast().close();
+        load.publish(5_000);
         IntStream.range(0, 4).forEach(partition -> publish(folder, "--partition", "" + partition));
         Thread.ofPlatform()
                 .start(() -> run("node", folder.configFile(MEMBERS - 1).toString()));
         exchange.awaitCurrent(MEMBERS - 1);
 
+        load.publish(15_000);
         tally(folder, "subscribe rehearsal --from-beginning --max 5");
         tally(folder, "topic list");
         System.exit(0);

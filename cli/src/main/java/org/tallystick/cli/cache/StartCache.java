@@ -27,9 +27,8 @@ public final class StartCache {
         var jars = new ArrayList<String>();
         String shipped = System.getProperty("java.class.path");
         for (String jar : shipped.split(":")) {
-            if (jar.matches(".*/bc\\w+-jdk[^/]*")) {
-                jars.add(unsignedCopy(Path.of(jar), folder));
-            }
+            LibraryCopies.unpackNative(Path.of(jar), folder);
+            LibraryCopies.cacheable(Path.of(jar), folder).ifPresent(copy -> jars.add(copy.toString()));
         }
         // The originals stay behind their copies, since `tally dev` may start a node after this folder has been
         // deleted.
@@ -62,32 +61,15 @@ public final class StartCache {
         }
     }
 
-    /** The cache holds no class of a signed jar. Only a security provider needs its signature, and Bouncy Castle is not used as one. */
-    private static String unsignedCopy(Path jar, Path folder) throws IOException {
-        Path copy = Files.write(folder.resolve(jar.toFile().getName()), Files.readAllBytes(jar));
-        try (var zip = FileSystems.newFileSystem(copy);
-                var signatures = Files.newDirectoryStream(zip.getPath("META-INF"), "*.{SF,DSA,RSA,EC}")) {
-            for (Path signature : signatures) {
-                Files.delete(signature);
-            }
-            // After its first paragraph, the manifest has only a digest of each class.
-            Path manifest = zip.getPath("META-INF/MANIFEST.MF");
-            Files.write(
-                    manifest,
-                    Files.readAllLines(manifest).stream()
-                            .takeWhile(line -> !line.isEmpty())
-                            .toList());
-        }
-        return copy.toString();
-    }
-
     private static void java(Path folder, List<String> options, String... arguments) throws IOException {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(LaunchOptions.defaultJvmOptions());
-        command.addAll(List.of("-Xms256m", "-Xmn128m", "-Xmx1g", "-XX:TieredStopAtLevel=1"));
+        command.addAll(List.of("-Xms256m", "-Xmn128m", "-Xmx1g"));
         // That machine code would tie the cache to this kind of processor.
         command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
+        command.addAll(List.of(
+                "-Djava.library.path=" + folder, "-Dcom.amazon.corretto.crypto.provider.useExternalLib=true"));
         command.addAll(options);
         command.addAll(List.of(arguments));
         int exitCode = ChildProcess.start(command, folder.resolve("log")).awaitExit(PATIENCE);

@@ -1,4 +1,5 @@
 package org.tallystick.bench.run;
+import org.tallystick.node.local.InheritedCache;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ final class LocalRun {
             RunSteps.prepare(folder, plan);
             started.add(workspace.start(
                     "nodes",
-                    List.of(),
+                    InheritedCache.optionsFor(System.getProperty("java.class.path")),
                     List.of(),
                     "nodes",
                     "--logs",
