@@ -1,4 +1,5 @@
 package org.tallystick.cli;
+import org.tallystick.ledger.roster.Names;
 
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -99,7 +100,12 @@ final class PublishCommand implements Callable<Integer> {
         Input input = openInput();
         ReceiptFolder folder = receipts == null ? null : new ReceiptFolder(receipts, topicName);
         try (TallyClient client = profile.connect()) {
-            TopicArguments.find(client, topicName, partition);
+            if (partition == null) {
+                Names.require(topicName);
+ client.prepareToPublish(topicName).join();
+            } else {
+                TopicArguments.find(client, topicName, partition);
+            }
             PublisherOptions ids =
                     instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
             Publisher publisher =

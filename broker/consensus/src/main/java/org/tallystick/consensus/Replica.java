@@ -386,7 +386,7 @@ public final class Replica {
                         in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
             case LaneProbe probe -> lanes.onProbe(sender, probe);
             // The node answers these itself.
-            case StandingQuery _, StandingReply _ -> {}
+            case StandingQuery _, StandingReply _, Introduction _ -> {}
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> env.effects().serveHistory(sender, query);
             case EvidenceNotice _ -> evidence.keep(inspected.proven());

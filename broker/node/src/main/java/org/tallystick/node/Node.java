@@ -1,4 +1,5 @@
 package org.tallystick.node;
+import org.tallystick.node.peers.Introductions;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -119,17 +120,20 @@ public final class Node implements AutoCloseable {
 
         ChildLinks children =
                 parts.add(new ChildLinks(config.seat().groupId(), node::answerChild, meters), ChildLinks::close);
+        TaskScheduler newcomers = parts.add(new TaskScheduler("new-apps", 1, onFailure), TaskScheduler::close);
+        var introductions = new Introductions(seat, node.inspector(), platform.peers()::broadcast, newcomers, platform::nowMicros);
         var inbound = new InboundPeers(
                 seat,
                 node,
                 platform.peerLoops,
                 platform.outbound,
                 children,
+                introductions,
                 platform.replicaThread,
                 interceptors::fromPeers,
                 meters);
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
-        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, interceptors, meters);
+        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, Boolean.getBoolean("nointro") ? _ -> {} : introductions::onConnected, interceptors, meters);
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);

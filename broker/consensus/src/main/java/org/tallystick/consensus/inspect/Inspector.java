@@ -1,4 +1,5 @@
 package org.tallystick.consensus.inspect;
+import org.tallystick.ledger.roster.Credential;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
@@ -173,7 +174,7 @@ public final class Inspector {
             }
             case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
             case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
-            case StandingQuery _, StandingReply _ -> {}
+            case StandingQuery _, StandingReply _, Introduction _ -> {}
             case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
         }
         return result;
@@ -190,6 +191,15 @@ public final class Inspector {
 
     public long credentialChecks() {
         return apps.credentialChecks();
+    }
+
+    public boolean remembers(Credential credential) {
+        return apps.remembers(credential);
+    }
+
+    /** Does the public-key work that the app's first slice would otherwise wait for. No verdict depends on it. */
+    public void prepareFor(Credential credential) {
+        var _ = apps.find(credential);
     }
 
     /** For how many members it takes no app's tag in place of the signature. */

@@ -97,7 +97,15 @@ final class KnownApps {
 
     @Nullable
     App find(PublisherId publisher, Signature issuerSignature) {
-        var credential = new Credential(publisher.app(), issuerSignature);
+        return find(new Credential(publisher.app(), issuerSignature));
+    }
+
+    boolean remembers(Credential credential) {
+        return byCredential.getIfPresent(credential) != null;
+    }
+
+    @Nullable
+    App find(Credential credential) {
         App app = byCredential.getIfPresent(credential);
         return app != null ? app : check(credential);
     }

@@ -15,6 +15,7 @@ public sealed interface PeerMessage extends Encodable
                 LockChain,
                 ViewQuery,
                 Rejoin,
+                Introduction,
                 HistoryQuery,
                 HistoryReply,
                 BadSignature,
@@ -28,7 +29,7 @@ public sealed interface PeerMessage extends Encodable
         return switch (this) {
             case Envelope _, Heartbeat _ -> Lane.VOTES;
             case Proposal _ -> Lane.PROPOSALS;
-            case Relay _, CheckpointsWanted _ -> Lane.REQUESTS;
+            case Relay _, CheckpointsWanted _, Introduction _ -> Lane.REQUESTS;
             case LaneProbe probe -> probe.isEcho() ? Lane.VOTES : probe.probed();
             // A bad signature may call for a new view, and must not wait behind the slices that it is to stop.
             case BadSignature _,
@@ -61,6 +62,7 @@ public sealed interface PeerMessage extends Encodable
             case LockQuery.TYPE -> LockQuery.readBody(in);
             case LockChain.TYPE -> LockChain.readBody(in);
             case ViewQuery.TYPE -> ViewQuery.readBody(in);
+            case Introduction.TYPE -> Introduction.readBody(in);
             case Rejoin.TYPE -> Rejoin.readBody(in);
             case HistoryQuery.TYPE -> HistoryQuery.readBody(in);
             case HistoryReply.TYPE -> HistoryReply.readBody(in);

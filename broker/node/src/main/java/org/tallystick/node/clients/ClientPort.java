@@ -1,4 +1,6 @@
 package org.tallystick.node.clients;
+import org.tallystick.ledger.roster.Credential;
+import java.util.function.Consumer;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -51,6 +53,7 @@ public final class ClientPort implements Acceptor {
     private final int maxConnections;
     private final Transport transport;
     private final Serving serving;
+    private final Consumer<Credential> onWelcome;
     private final RejectedConnections rejectedConnections;
 
     /** {@code serving} must have been made with {@link #shardThreads} of the same transport. */
@@ -59,6 +62,7 @@ public final class ClientPort implements Acceptor {
             int maxClients,
             Transport transport,
             Serving serving,
+            Consumer<Credential> onWelcome,
             ClientInterceptors interceptors,
             MeterRegistry meters) {
         this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
@@ -66,6 +70,7 @@ public final class ClientPort implements Acceptor {
         this.shares = new ConnectionQuotas(seat, maxClients, meters);
         this.transport = transport;
         this.serving = serving;
+        this.onWelcome = onWelcome;
         this.interceptors = interceptors;
         rejectedConnections = new RejectedConnections(meters, "clients.connections-refused");
         dropped = new RejectedConnections(meters, "clients.connections-dropped");
@@ -105,6 +110,9 @@ public final class ClientPort implements Acceptor {
         String objection = shares.objectionTo(id, ConnectionQuotas.Kind.of(id, serving.isRevoked(id)));
         if (objection != null) {
             throw new TransportException(Reason.OVERLOADED, objection);
+        }
+        if (!serving.isRevoked(id)) {
+            onWelcome.accept(app.credential());
         }
     }
 

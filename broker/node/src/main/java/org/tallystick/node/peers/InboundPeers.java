@@ -1,4 +1,5 @@
 package org.tallystick.node.peers;
+import org.tallystick.consensus.message.Introduction;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -76,6 +77,7 @@ public final class InboundPeers implements Acceptor {
     private final PeerLoops loops;
     private final OutboundPeers outbound;
     private final ChildLinks children;
+    private final Introductions introductions;
     private final NodeAssembly assembly;
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
@@ -92,6 +94,7 @@ public final class InboundPeers implements Acceptor {
             PeerLoops loops,
             OutboundPeers outbound,
             ChildLinks children,
+            Introductions introductions,
             ReplicaThread replica,
             UnaryOperator<PeerReceiver> interceptor,
             MeterRegistry meters) {
@@ -101,6 +104,7 @@ public final class InboundPeers implements Acceptor {
         this.loops = loops;
         this.outbound = outbound;
         this.children = children;
+        this.introductions = introductions;
 
         rejectedConnections = new RejectedConnections(meters, "peers.connections-refused");
         bytesReceived = meters.counter("peers.bytes-received");
@@ -255,7 +259,12 @@ public final class InboundPeers implements Acceptor {
     private void deliver(InspectedMessage inspected) {
         Sender sender = sender(inspected.sender());
         InboundLink link = sender.link(inspected.message().lane());
-        if (!sender.offences.isIgnored(nowMicros()) && link.isKeyCurrent()) {
+        if (sender.offences.isIgnored(nowMicros()) || !link.isKeyCurrent()) {
+            return;
+        }
+        if (inspected.message() instanceof Introduction introduction) {
+            introductions.onIntroduction(inspected.sender(), introduction);
+        } else {
             assembly.deliver(inspected, link.inbox);
         }
     }
