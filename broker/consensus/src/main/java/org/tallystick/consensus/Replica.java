@@ -1,4 +1,5 @@
 package org.tallystick.consensus;
+import org.tallystick.consensus.message.Introduction;
 
 import java.util.ArrayList;
 import java.util.Arrays;

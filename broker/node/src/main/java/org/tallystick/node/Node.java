@@ -1,4 +1,5 @@
 package org.tallystick.node;
+import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.peers.Introductions;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -1,4 +1,5 @@
 package org.tallystick.consensus.inspect;
+import org.tallystick.consensus.message.Introduction;
 import org.tallystick.ledger.roster.Credential;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
