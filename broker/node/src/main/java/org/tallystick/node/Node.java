@@ -134,7 +134,7 @@ public final class Node implements AutoCloseable {
                 interceptors::fromPeers,
                 meters);
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
-        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, Boolean.getBoolean("nointro") ? _ -> {} : introductions::onConnected, interceptors, meters);
+        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, introductions::onConnected, interceptors, meters);
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);
