@@ -126,7 +126,10 @@ final class PublishHandler {
      */
     private boolean makeRoomFor(PublisherId newId) {
         long overByMillis = newId.expiresAtMillis() - Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
-        publishers.stream().filter(id -> id.isExpiredAt(overByMillis)).toList().forEach(this::forget);
+        publishers.stream().filter(id -> id.isExpiredAt(overByMillis))
+                // The new ID may be for one partition that is dated far ahead, while the usual one is still in use.
+                .filter(id -> id.instance() == newId.instance() || id.isExpiredAt(shard.host.dateMillis()))
+                .toList().forEach(this::forget);
         if (publishers.size() < UNCHARGED_PUBLISHERS
                 || (publishers.size() < MAX_PUBLISHERS && session.quota.tryTake(MemoryQuotas.PUBLISHER_ID_BYTES))) {
             return true;

@@ -1,4 +1,6 @@
 package org.tallystick.simulator;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.simulator.machine.SimulatedMachine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +76,39 @@ class ClocksSetBackTest extends SevenMemberStory {
         assertThat(sender.failures).isEmpty();
         assertThat(sender.receipts.values().stream().map(Receipt::publisher).distinct())
                 .hasSizeGreaterThan(2);
+    }
+
+    /** Each such partition refuses the ID twice before it has a new one. That must not add up in a backlog. */
+    @Test
+    void aBacklogForManyPartitionsThatAreAheadDoesNotWaitForEachInTurn() {
+        Topic wide = topicOf("wide", 60);
+        var sender = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT);
+        sender.send(wide, 0, "before").await();
+        exchange.machines().forEach(machine -> machine.clock().setDateError(DAY.toMillis()));
+        var named = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withId(1, 0));
+        for (int index = 0; index < wide.partitionCount(); index++) {
+            named.send(wide, index, "ahead " + index);
+        }
+        named.await();
+        exchange.machines().forEach(machine -> machine.clock().setDateError(0));
+        exchange.machines().forEach(SimulatedMachine::cutPower);
+        for (int index = 0; index < 30; index++) {
+            sender.send(wide, index, "during " + index);
+            exchange.runFor(SECOND / 3);
+        }
+        Runnable heal = exchange.network().block((_, _, message) -> message instanceof Proposal);
+        exchange.machines().forEach(SimulatedMachine::start);
+        for (int index = 30; index < 60; index++) {
+            sender.send(wide, index, "after " + index);
+            exchange.runFor(SECOND / 10);
+        }
+        heal.run();
+        long healedAt = nowMicros();
+
+        sender.await();
+
+        assertThat(sender.failures).isEmpty();
+        assertThat(nowMicros() - healedAt).isLessThan(20 * SECOND);
     }
 
     /** P4: the chain has refused it, and does so for ever. */

@@ -80,6 +80,9 @@ final class ExpiryResolver {
     private void onTime(long certifiedMillis) {
         isAsking = false;
         ids.onCertifiedTime(sequencer.partition, certifiedMillis);
+        if (isCurrent() && sequencer.pipelinedCount() > 0 && publisher.isExpiredAt(certifiedMillis)) {
+            ask();
+        }
     }
 
     private void onAnswers(ProvenAbsence absence, int answers) {

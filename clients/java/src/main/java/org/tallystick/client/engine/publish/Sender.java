@@ -514,6 +514,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             sent.hedgedOn = null;
             sent.isRefusedByStandby = true;
         }
+        if (reason == Refusal.ID_EXPIRED && sent.isThin) {
+            // It waits for a checkpoint and in no queue, so it must not keep other partitions' slices back.
+            sent.isThin = false;
+            thinSlices--;
+        }
         if (reason == Refusal.DISK_FULL && route.uses(from)) {
             route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
             results.blame(trusted.memberName(from.member) + " says that its disk is nearly full");
@@ -554,8 +559,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (tellsOfALoss
                 ? sequencer.onGapAfterRecovery(sent.slice, from.member)
                 : sequencer.onRefused(sent.slice, from.member, reason, route.uses(from) || isStandby)) {
-            heldUntilMicros = Long.MIN_VALUE;
-            holdMicros = FIRST_PAUSE_MICROS;
+            endHold();
             return;
         }
         if (tellsOfALoss || sequencer.couldBeRefused(sent.slice, reason)) {
@@ -575,6 +579,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             }
             pump.request();
         }
+    }
+
+    private void endHold() {
+        heldUntilMicros = Long.MIN_VALUE;
+        holdMicros = FIRST_PAUSE_MICROS;
     }
 
     private ExpiryResolver resolverOf(Sequencer<PendingMessage> sequencer) {
@@ -622,6 +631,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 route.delay.onCarried(slice.costBytes(), tookMicros);
                 controller.onAcknowledged(scheduler.now(), slice.costBytes(), tookMicros, route.delay.patienceMicros());
             }
+        } else {
+            // What was refused is out of the way. Otherwise the pauses of many partitions would add up (P8).
+            endHold();
         }
         Sequencer<PendingMessage> sequencer = sequencer(slice.header.partition());
         if (sequencer.queuedCount() > 0) {

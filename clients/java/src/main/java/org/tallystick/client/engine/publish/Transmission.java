@@ -11,7 +11,7 @@ final class Transmission {
     final long cutAtMicros;
 
     /** Whether it was cut before its messages had gathered. */
-    final boolean isThin;
+    boolean isThin;
 
     /** Null until its request is signed. */
     @Nullable
