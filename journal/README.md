@@ -113,12 +113,15 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
+| [groups-without-a-coordinator](groups-without-a-coordinator.md) | Java subscribers divide a topic through one register, and a member finds its groups by their writes. | Holds |
+| [cheaper-sealing](cheaper-sealing.md) | What encryption costs a client. A native cipher gained nothing. | Holds |
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | **Superseded** by [hedging](hedging.md) |
 | [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Amended by [held-standbys](held-standbys.md) |
 | [held-standbys](held-standbys.md) | A client holds f idle connections, on which it hears that its member is missed. | Amended by [leaving-a-frozen-member](leaving-a-frozen-member.md) and [a-start-on-one-connection](a-start-on-one-connection.md) |
 | [leaving-a-frozen-member](leaving-a-frozen-member.md) | After a notice a client waits 25 ms for a pong. Four controls that were to go stay. | Holds |
-| [a-start-on-one-connection](a-start-on-one-connection.md) | A client gets the proof of one topic, and a quorum's signed answers through its home. | Holds |
+| [a-start-on-one-connection](a-start-on-one-connection.md) | A client gets the proof of one topic, and a quorum's signed answers through its home. | Amended by [introducing-new-apps](introducing-new-apps.md) |
+| [introducing-new-apps](introducing-new-apps.md) | A home tells its peers of each new app, so that a crowd's credentials hold up no proposal. | Holds |
 | [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
 | [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Holds |
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |
@@ -142,7 +145,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) | The node and the simulator share their wiring and their lies. | Holds |
 | [cycles-and-one-rate-limiter](cycles-and-one-rate-limiter.md) | Packages form no cycles, and no two classes share a name. | Holds |
 | [how-long-the-check-takes](how-long-the-check-takes.md) | What the check runs, and how long that takes. | Amended by [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) |
-| [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Holds |
+| [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Amended by [a-restart-under-load](a-restart-under-load.md) |
+| [a-restart-under-load](a-restart-under-load.md) | Where a restart's CPU goes. The cache now holds native libraries and picocli. Method profiles and other compiler settings lost. | Holds |
 | [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Holds |
 
 ## Testing and attacks
@@ -183,6 +187,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [a-bundle-at-a-time](a-bundle-at-a-time.md) | A round goes through one phase at a time, and a partition is looked at again only where work waits. | Holds |
 | [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) and [one-frame-for-a-wave](one-frame-for-a-wave.md) |
 | [one-frame-for-a-wave](one-frame-for-a-wave.md) | A client gets a wave's proofs in one frame, at once, with each bundle's votes once. | Holds |
+| [paces-on-the-clients-path](paces-on-the-clients-path.md) | Longer gaps between requests and frames cost delay, and save little CPU. | Holds |
 | [watches-for-idle-subscribers](watches-for-idle-subscribers.md) | Standbys tell a subscriber when its partitions grow, instead of being asked. | Holds |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |

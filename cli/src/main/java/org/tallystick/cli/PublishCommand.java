@@ -1,5 +1,4 @@
 package org.tallystick.cli;
-import org.tallystick.ledger.roster.Names;
 
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -25,6 +24,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -102,7 +102,7 @@ final class PublishCommand implements Callable<Integer> {
         try (TallyClient client = profile.connect()) {
             if (partition == null) {
                 Names.require(topicName);
- client.prepareToPublish(topicName).join();
+                client.prepareToPublish(topicName).join();
             } else {
                 TopicArguments.find(client, topicName, partition);
             }

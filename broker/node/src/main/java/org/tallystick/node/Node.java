@@ -1,6 +1,4 @@
 package org.tallystick.node;
-import org.tallystick.node.work.TaskScheduler;
-import org.tallystick.node.peers.Introductions;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -32,10 +30,12 @@ import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
+import org.tallystick.node.peers.Introductions;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.ShareGauges;
 import org.tallystick.node.upkeep.VersionGauges;
 import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.serving.Serving;
@@ -122,7 +122,8 @@ public final class Node implements AutoCloseable {
         ChildLinks children =
                 parts.add(new ChildLinks(config.seat().groupId(), node::answerChild, meters), ChildLinks::close);
         TaskScheduler newcomers = parts.add(new TaskScheduler("new-apps", 1, onFailure), TaskScheduler::close);
-        var introductions = new Introductions(seat, node.inspector(), platform.peers()::broadcast, newcomers, platform::nowMicros);
+        var introductions =
+                new Introductions(seat, node.inspector(), platform.peers()::broadcast, newcomers, platform::nowMicros);
         var inbound = new InboundPeers(
                 seat,
                 node,
@@ -134,7 +135,8 @@ public final class Node implements AutoCloseable {
                 interceptors::fromPeers,
                 meters);
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
-        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, introductions::onConnected, interceptors, meters);
+        var clients = new ClientPort(
+                seat, maxClients, platform.clientLoops, serving, introductions::onConnected, interceptors, meters);
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);

@@ -67,7 +67,11 @@ final class LibraryCopies {
         }
         // After its first paragraph, the manifest has only a digest of each class.
         Path manifest = zip.getPath("META-INF/MANIFEST.MF");
-        Files.write(manifest, Files.readAllLines(manifest).stream().takeWhile(line -> !line.isEmpty()).toList());
+        Files.write(
+                manifest,
+                Files.readAllLines(manifest).stream()
+                        .takeWhile(line -> !line.isEmpty())
+                        .toList());
     }
 
     /** The JDK works them out when it writes the same code for a later version. */
@@ -76,7 +80,8 @@ final class LibraryCopies {
         ClassTransform rewrite = ClassTransform.transformingMethodBodies(CodeTransform.ACCEPT_ALL)
                 .andThen((type, part) -> type.with(part instanceof ClassFileVersion ? java8 : part));
         try (var files = Files.walk(zip.getPath("/"))) {
-            for (Path file : files.filter(any -> any.toString().endsWith(".class") && !any.startsWith("/META-INF")).toList()) {
+            for (Path file : files.filter(any -> any.toString().endsWith(".class") && !any.startsWith("/META-INF"))
+                    .toList()) {
                 Files.write(file, ClassFile.of().transformClass(ClassFile.of().parse(file), rewrite));
             }
         }

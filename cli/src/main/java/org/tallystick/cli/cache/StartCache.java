@@ -2,7 +2,6 @@ package org.tallystick.cli.cache;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,11 +64,11 @@ public final class StartCache {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(LaunchOptions.defaultJvmOptions());
-        command.addAll(List.of("-Xms256m", "-Xmn128m", "-Xmx1g"));
+        command.addAll(List.of("-Xms256m", "-Xmn128m", "-Xmx1g", "-XX:TieredStopAtLevel=1"));
         // That machine code would tie the cache to this kind of processor.
         command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
-        command.addAll(List.of(
-                "-Djava.library.path=" + folder, "-Dcom.amazon.corretto.crypto.provider.useExternalLib=true"));
+        command.addAll(
+                List.of("-Djava.library.path=" + folder, "-Dcom.amazon.corretto.crypto.provider.useExternalLib=true"));
         command.addAll(options);
         command.addAll(List.of(arguments));
         int exitCode = ChildProcess.start(command, folder.resolve("log")).awaitExit(PATIENCE);

@@ -1,6 +1,4 @@
 package org.tallystick.simulator;
-import org.tallystick.consensus.message.Proposal;
-import org.tallystick.simulator.machine.SimulatedMachine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.knownbugs.KnownBug;
@@ -18,6 +17,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.machine.SimulatedClock;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.SimulatedMembers;
 
 /** P8 assumes nothing of the clocks before they came to agree. But a chain's time never falls, and publisher IDs expire by it. */

@@ -1,6 +1,4 @@
 package org.tallystick.node.clients;
-import org.tallystick.ledger.roster.Credential;
-import java.util.function.Consumer;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -11,8 +9,10 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.work.RejectedConnections;

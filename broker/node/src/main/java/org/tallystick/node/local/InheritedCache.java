@@ -8,7 +8,12 @@ import java.util.stream.Stream;
 
 /** Hands this JVM's start cache on to the nodes that it starts. The launcher has checked that the cache belongs to the jars. */
 public final class InheritedCache {
-    private static final List<String> OPTIONS = List.of("-XX:AOTCache=", "-XX:+UseCompactObjectHeaders", "-Xlog:aot", "-Djava.library.path=", "-Dcom.amazon.corretto.");
+    private static final List<String> OPTIONS = List.of(
+            "-XX:AOTCache=",
+            "-XX:+UseCompactObjectHeaders",
+            "-Xlog:aot",
+            "-Djava.library.path=",
+            "-Dcom.amazon.corretto.");
 
     private InheritedCache() {}
 

@@ -1,5 +1,4 @@
 package org.tallystick.node.peers;
-import org.tallystick.consensus.message.Introduction;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -22,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Introduction;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;

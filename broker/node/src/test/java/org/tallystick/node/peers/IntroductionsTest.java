@@ -31,12 +31,15 @@ class IntroductionsTest {
         files = Founding.onLoopback(folder, 4);
         NodeConfig config = NodeConfig.read(files.configFile(0));
         inspector = new Inspector(config.seat(), config.keys().agreement(), new SignatureCache(16), () -> 0);
-        introductions = new Introductions(config.seat(), inspector, sent::add, (_, task) -> tasks.add(task), () -> nowMicros);
+        introductions =
+                new Introductions(config.seat(), inspector, sent::add, (_, task) -> tasks.add(task), () -> nowMicros);
     }
 
     @Test
     void aNodeIntroducesEachOfItsOwnMembersAppsOnce() {
-        List<Credential> own = IntStream.range(0, 100).mapToObj(app -> credential(0, "app-" + app)).toList();
+        List<Credential> own = IntStream.range(0, 100)
+                .mapToObj(app -> credential(0, "app-" + app))
+                .toList();
         own.forEach(introductions::onConnected);
         introductions.onConnected(credential(1, "visitor"));
         work();
@@ -62,7 +65,8 @@ class IntroductionsTest {
 
     @Test
     void aFloodIsBoundedInWorkAndInMemoryAndCostsOtherMembersNothing() {
-        var forged = new Credential(credential(1, "forged").app(), credential(1, "real").issuerSignature());
+        var forged = new Credential(
+                credential(1, "forged").app(), credential(1, "real").issuerSignature());
         flood(forged);
         work();
         flood(forged);
@@ -83,7 +87,8 @@ class IntroductionsTest {
 
     private void flood(Credential credential) {
         for (int message = 0; message < 100; message++) {
-            introductions.onIntroduction(1, new Introduction(Collections.nCopies(Introduction.MAX_CREDENTIALS, credential)));
+            introductions.onIntroduction(
+                    1, new Introduction(Collections.nCopies(Introduction.MAX_CREDENTIALS, credential)));
         }
     }
 

@@ -1,5 +1,4 @@
 package org.tallystick.bench.run;
-import org.tallystick.node.local.InheritedCache;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.report.Formats;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.local.InheritedCache;
 import org.tallystick.node.local.LaunchOptions;
 
 /** A whole run on this machine: starts each of the {@link RunSteps} in turn, and shows how they are getting on. */
