@@ -259,13 +259,12 @@ public final class InboundPeers implements Acceptor {
     private void deliver(InspectedMessage inspected) {
         Sender sender = sender(inspected.sender());
         InboundLink link = sender.link(inspected.message().lane());
-        if (sender.offences.isIgnored(nowMicros()) || !link.isKeyCurrent()) {
-            return;
-        }
-        if (inspected.message() instanceof Introduction introduction) {
-            introductions.onIntroduction(inspected.sender(), introduction);
-        } else {
-            assembly.deliver(inspected, link.inbox);
+        if (!sender.offences.isIgnored(nowMicros()) && link.isKeyCurrent()) {
+            if (inspected.message() instanceof Introduction introduction) {
+                introductions.onIntroduction(inspected.sender(), introduction);
+            } else {
+                assembly.deliver(inspected, link.inbox);
+            }
         }
     }
 
