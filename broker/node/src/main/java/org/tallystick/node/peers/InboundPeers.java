@@ -21,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Introduction;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
@@ -76,6 +77,7 @@ public final class InboundPeers implements Acceptor {
     private final PeerLoops loops;
     private final OutboundPeers outbound;
     private final ChildLinks children;
+    private final Introductions introductions;
     private final NodeAssembly assembly;
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
@@ -92,6 +94,7 @@ public final class InboundPeers implements Acceptor {
             PeerLoops loops,
             OutboundPeers outbound,
             ChildLinks children,
+            Introductions introductions,
             ReplicaThread replica,
             UnaryOperator<PeerReceiver> interceptor,
             MeterRegistry meters) {
@@ -101,6 +104,7 @@ public final class InboundPeers implements Acceptor {
         this.loops = loops;
         this.outbound = outbound;
         this.children = children;
+        this.introductions = introductions;
 
         rejectedConnections = new RejectedConnections(meters, "peers.connections-refused");
         bytesReceived = meters.counter("peers.bytes-received");
@@ -256,7 +260,11 @@ public final class InboundPeers implements Acceptor {
         Sender sender = sender(inspected.sender());
         InboundLink link = sender.link(inspected.message().lane());
         if (!sender.offences.isIgnored(nowMicros()) && link.isKeyCurrent()) {
-            assembly.deliver(inspected, link.inbox);
+            if (inspected.message() instanceof Introduction introduction) {
+                introductions.onIntroduction(inspected.sender(), introduction);
+            } else {
+                assembly.deliver(inspected, link.inbox);
+            }
         }
     }
 
