@@ -34,6 +34,7 @@
     <module>testing/history-checker</module>
     <module>testing/bench</module>
     <module>testing/stories</module>
+    <module>testing/gateway-simulator</module>
     <module>testing/acceptance</module>
     <module>testing/fuzz</module>
   </modules>

@@ -48,7 +48,9 @@ It gave three leads. All three proved true, and [the fourth reading](gateways-th
 
 After a kill, one record of librdkafka took 0.37 and 0.64 s to be logged, and one of kafkajs 0.97 and 1.00 s.
 
-## Not built
+## Not built then
+
+All three have been since: [the first](reading-through-the-gateway.md#a-group-of-nodes-that-is-down), [the second](gateways-that-cannot-see-each-other.md) and [the third](the-gateway-in-the-simulator.md).
 
 - **A group of nodes that is down still delays a client's other partitions,** since they share a connection. Showing the holder as one broker for each group would part them.
   But the Java client would then try those aliases of a frozen holder before a standby, and kafkajs must see one broker. That is from reading, and was not measured.

@@ -25,4 +25,15 @@ The twin topic of receipts shows certified times as its timestamps, so it keeps 
 
 ## Other people's programs
 
-`tools/kafka-programs` runs four.
+`tools/kafka-programs` runs Connect in distributed mode, MirrorMaker 2 and Streams, all 4.4.0, and Spring Kafka under Spring Boot 3.5.16 with the shaded client in the same app.
+All four passed at their first run, in 30 to 36 s each. Connect's sources and MirrorMaker are given `enable.idempotence=true`, as the guide says.
+
+librdkafka 2.14.1's own suite was run once in quick mode, against four nodes and a gateway with `--auto-create-topics 4`, and against one Kafka 4.4 broker. Tests of authentication, mocks and speed were left out, and it was built without TLS.
+Of the 77 that pass on Kafka, 12 do nothing in that mode. **Of the other 65, 60 pass here.** The suite is not among our tests, because it has to be built from its source.
+
+| Test | Why it fails |
+|---|---|
+| 0011 | It turns compaction on for a topic that exists. |
+| 0033 | It deletes topics. |
+| 0073, 0085 | They expect a record without headers, and get the gateway's three. |
+| 0059 | It seeks about ten times within a limit of 10 s, and each took a second. That is probably the client's own pause when its queue is full. On Kafka the test took 8 s. |

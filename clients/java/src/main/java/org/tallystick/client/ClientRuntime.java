@@ -64,11 +64,15 @@ public final class ClientRuntime implements AutoCloseable {
                             + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
         }
         Loop loop = transport.nextLoop();
+        Loop sockets = ownsRuntime ? transport.nextLoop() : loop;
         var driver = new EngineDriver(
-                transport,
                 timers.get(loop.index()),
-                ownsRuntime ? transport.nextLoop() : loop,
-                helpers,
+                sockets.equals(loop),
+                (itself, proofs) -> new TlsNetwork(
+                        transport,
+                        sockets,
+                        identity,
+                        (roster, receiver) -> new FrameReader(itself, receiver, helpers, roster, proofs)),
                 identity,
                 options);
         var client = new TallyClient(this, ownsRuntime, identity, driver);

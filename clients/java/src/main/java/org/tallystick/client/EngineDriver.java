@@ -6,15 +6,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.ClientEngine;
+import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.ledger.proof.ProofCache;
-import org.tallystick.transport.Loop;
-import org.tallystick.transport.Transport;
 
 /** Runs one engine on one network thread: it supplies the time, the turns, and the connections. */
 final class EngineDriver implements Runnable {
@@ -26,10 +25,9 @@ final class EngineDriver implements Runnable {
     /** Touch it only within an input. */
     final ClientEngine engine;
 
-    final TlsNetwork network;
+    final Network network;
 
-    private final Loop loop;
-    private final SharedTimers timers;
+    private final EngineThread thread;
     private final boolean ownsSockets;
 
     private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
@@ -41,29 +39,23 @@ final class EngineDriver implements Runnable {
     private long timerAtMicros = ClientEngine.NEVER;
     private boolean isInTurn;
 
-    /** @param sockets the thread for its connections */
+    /** @param ownsSockets whether its connections are on the same thread */
     EngineDriver(
-            Transport transport,
-            SharedTimers timers,
-            Loop sockets,
-            Executor helpers,
+            EngineThread thread,
+            boolean ownsSockets,
+            BiFunction<EngineDriver, ProofCache, Network> networkOf,
             Identity identity,
             ClientOptions options) {
         ProofCache proofs = options.proofsOrNew();
-        this.loop = timers.loop;
-        this.timers = timers;
-        this.ownsSockets = sockets.equals(loop);
-        this.network = new TlsNetwork(
-                transport,
-                sockets,
-                identity,
-                (roster, receiver) -> new FrameReader(this, receiver, helpers, roster, proofs));
+        this.thread = thread;
+        this.ownsSockets = ownsSockets;
+        this.network = networkOf.apply(this, proofs);
         this.engine =
                 new ClientEngine(identity, options.withProofs(proofs), network, new SplittableRandom(SEEDS.nextLong()));
     }
 
     boolean isOwnThread() {
-        return loop.isCurrentThread();
+        return thread.isCurrentThread();
     }
 
     /** From any thread. Inputs run in order. From one of this client's own callbacks, an input takes effect at once. */
@@ -95,7 +87,7 @@ final class EngineDriver implements Runnable {
 
     /** Runs a task on the engine's thread, once it has finished any current turn and so has completed its futures. */
     void execute(Runnable task) {
-        loop.execute(task);
+        thread.execute(task);
     }
 
     /** Before an input from the network. */
@@ -130,7 +122,7 @@ final class EngineDriver implements Runnable {
 
     private void requestTurn() {
         if (!isTurnRequested.getAndSet(true)) {
-            loop.execute(() -> {
+            thread.execute(() -> {
                 isTurnRequested.set(false);
                 run();
             });
@@ -144,7 +136,7 @@ final class EngineDriver implements Runnable {
             long atMicros = SharedTimers.rounded(micros, SharedTimers.nowMicros());
             if (atMicros < timerAtMicros) {
                 timerAtMicros = atMicros;
-                timers.set(this, atMicros);
+                thread.set(this, atMicros);
             }
         }
     }

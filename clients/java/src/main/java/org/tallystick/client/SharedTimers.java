@@ -9,14 +9,14 @@ import org.tallystick.transport.Loop;
  * The timers of all the clients on one thread, which alone may use it. Nearly all are timeouts that never matter, so
  * those for about the same time share one wake-up, and none is ever cancelled.
  */
-final class SharedTimers {
+final class SharedTimers implements EngineThread {
     /** A timer may be late by this part of its delay, within {@link #MAX_SLACK_MICROS}. */
     private static final int SLACK_DIVISOR = 32;
 
     private static final long MAX_SLACK_MICROS = 16_384;
     private static final long EPOCH_NANOS = System.nanoTime();
 
-    final Loop loop;
+    private final Loop loop;
     private final Long2ObjectHashMap<List<EngineDriver>> driversByTime = new Long2ObjectHashMap<>();
 
     SharedTimers(Loop loop) {
@@ -34,8 +34,18 @@ final class SharedTimers {
         return (dueMicros + step - 1) & -step;
     }
 
-    /** Calls {@link EngineDriver#onTimer} with this time, once it has come. */
-    void set(EngineDriver driver, long atMicros) {
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public boolean isCurrentThread() {
+        return loop.isCurrentThread();
+    }
+
+    @Override
+    public void set(EngineDriver driver, long atMicros) {
         List<EngineDriver> drivers = driversByTime.get(atMicros);
         (drivers != null ? drivers : schedule(atMicros)).add(driver);
     }

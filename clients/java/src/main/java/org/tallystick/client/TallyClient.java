@@ -89,7 +89,7 @@ public final class TallyClient implements AutoCloseable {
 
     /** With the added groups that the client has come across so far. {@link #listTopics} finds them all. */
     public Roster roster() {
-        return driver.network.roster();
+        return driver.network.latest(identity.roster());
     }
 
     public Publisher newPublisher(PublisherOptions options) {
@@ -381,7 +381,7 @@ public final class TallyClient implements AutoCloseable {
 
     /** Whether the calling thread may wait. A client's thread may not, as it does the work that would be waited for. */
     boolean mayBlock() {
-        return !runtime.isOwnThread();
+        return !driver.isOwnThread() && !runtime.isOwnThread();
     }
 
     private void requireOpen() {

@@ -34,10 +34,6 @@ final class TlsNetwork implements Network {
     }
 
     /** Any thread may ask. */
-    Roster roster() {
-        return self.roster();
-    }
-
     @Override
     public void rosterGrew(Roster roster) {
         self.learn(roster);
@@ -55,7 +51,7 @@ final class TlsNetwork implements Network {
                 self,
                 new RemoteIdentity.Node(group, member),
                 LinkLimits.CLIENT,
-                readers.apply(this::roster, receiver));
+                readers.apply(self::roster, receiver));
         return new Network.Connection() {
             @Override
             public void send(ToNode message) {

@@ -1,10 +1,5 @@
 package org.tallystick.gateway.claim;
 
-import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,19 +9,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.gateway.wire.GatewayStanding;
 import org.tallystick.ledger.roster.Address;
 
 /**
  * The other gateways of this one's cluster, and whether each seems to run. That only decides when a claim is taken over, and which brokers
  * clients hear of. The exchange decides who holds it, so a wrong guess costs time and nothing else. Thread-safe.
  */
-public final class PeerGateways implements AutoCloseable {
+public final class PeerGateways {
     private static final Logger LOG = LoggerFactory.getLogger(PeerGateways.class);
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
-    private static final int PROBE_TIMEOUT_MILLIS = 700;
 
-    enum State {
+    public enum State {
         /** It answers probes, and a quorum confirms its claim to some app. */
         SERVING("is running, and serves an app"),
         /** It answers probes, and holds no claim. */
@@ -61,7 +53,7 @@ public final class PeerGateways implements AutoCloseable {
     /** Those whose failed probes count, because an earlier one has reached them. */
     private final Set<Address> reached = new HashSet<>();
 
-    private final List<Thread> probes;
+    private final Runnable onLoss;
 
     /**
      * @param cluster all of its gateways. Empty for one that runs alone
@@ -71,9 +63,11 @@ public final class PeerGateways implements AutoCloseable {
         this.own = own;
         this.others =
                 cluster.stream().filter(one -> !one.equals(own)).distinct().toList();
-        this.probes = others.stream()
-                .map(peer -> Thread.ofVirtual().name("probe " + peer).start(() -> watch(peer, onLoss)))
-                .toList();
+        this.onLoss = onLoss;
+    }
+
+    public List<Address> others() {
+        return others;
     }
 
     /** The address by which clients reach this gateway. */
@@ -122,26 +116,14 @@ public final class PeerGateways implements AutoCloseable {
         return states.getOrDefault(peer, State.SILENT);
     }
 
-    private void watch(Address peer, Runnable onLoss) {
-
-        try {
-            while (true) {
-                State found = probe(peer);
-                if (Thread.currentThread().isInterrupted()) {
-                    return;
-                }
-                if (onProbed(peer, found) && !found.isWell()) {
-                    onLoss.run();
-                }
-                Thread.sleep(PROBE_INTERVAL);
-            }
-        } catch (InterruptedException closed) {
-            Thread.currentThread().interrupt();
+    public void onProbed(Address peer, State found) {
+        if (update(peer, found) && !found.isWell()) {
+            onLoss.run();
         }
     }
 
     /** Returns whether that has changed its state. */
-    private synchronized boolean onProbed(Address peer, State found) {
+    private synchronized boolean update(Address peer, State found) {
         if (found.isAlive()) {
             reached.add(peer);
         }
@@ -156,28 +138,5 @@ public final class PeerGateways implements AutoCloseable {
     private void change(Address peer, State state) {
         states.put(peer, state);
         LOG.info("The gateway at {} {}.", peer, state.description);
-    }
-
-    /** The kernel accepts connections for a frozen process too, but only a running one answers. That needs neither TLS nor a login. */
-    private static State probe(Address peer) {
-        try (var socket = new Socket()) {
-            socket.connect(new InetSocketAddress(peer.host(), peer.port()), PROBE_TIMEOUT_MILLIS);
-            socket.setSoTimeout(PROBE_TIMEOUT_MILLIS);
-            socket.shutdownOutput();
-            return switch (GatewayStanding.of(socket.getInputStream().read())) {
-                case SERVING -> State.SERVING;
-                case IDLE -> State.IDLE;
-                case CUT_OFF -> State.CUT_OFF;
-            };
-        } catch (ConnectException refused) {
-            return State.GONE;
-        } catch (IOException e) {
-            return State.SILENT;
-        }
-    }
-
-    @Override
-    public void close() {
-        probes.forEach(Thread::interrupt);
     }
 }

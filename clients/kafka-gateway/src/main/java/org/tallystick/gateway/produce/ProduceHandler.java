@@ -1,9 +1,11 @@
 package org.tallystick.gateway.produce;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
@@ -60,7 +62,12 @@ public final class ProduceHandler {
     private static final long UNKNOWN_OFFSETS = -1_000_000;
 
     /** What the batches of one request share. */
-    private record Call(ClientSoftware software, Deadline deadline, MovedRetries.Request moves, WholeRequest whole) {}
+    private record Call(
+            ClientSoftware software,
+            Deadline deadline,
+            MovedRetries.Request moves,
+            WholeRequest whole,
+            List<CompletableFuture<?>> outcomes) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
@@ -126,6 +133,7 @@ public final class ProduceHandler {
         private final BatchIntake intake;
         private final Inflow inflow;
         private final GroupWaits waits;
+        private final ScheduledExecutorService itsThread;
         private final PlainProducers.Connection plainOrder;
         private final MovedRetries movedRetries =
                 new MovedRetries(idempotent, lateRequests, movedKeys, thread, producerIdle, System::currentTimeMillis);
@@ -135,6 +143,7 @@ public final class ProduceHandler {
 
         private Connection(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow, GroupWaits waits) {
             this.waits = waits;
+            this.itsThread = itsThread;
             this.intake = new BatchIntake(memory, itsThread);
             this.inflow = inflow;
             this.plainOrder = plain.connect(inflow::hangUp);
@@ -161,7 +170,8 @@ public final class ProduceHandler {
                     software,
                     Deadline.of(request, beganAtNanos),
                     movedRetries.begin(request.timeout()),
-                    new WholeRequest());
+                    new WholeRequest(),
+                    new ArrayList<>());
             CompletableFuture<List<TopicProduceResponse>> answers = Futures.forEach(
                     request.data().topicData(),
                     topic -> Futures.forEach(topic.partitionData(), part -> answer(topic.name(), part, call))
@@ -174,26 +184,34 @@ public final class ProduceHandler {
                 return CompletableFuture.completedFuture(null);
             });
             inflow.pauseUntil(taken);
-            return taken.thenCompose(_ -> answers).thenApply(topics -> responseOf(topics, call));
+            Future<?> timeout = itsThread.schedule(
+                    () -> call.outcomes.forEach(late -> late.completeExceptionally(KafkaErrors.timedOut())),
+                    Math.max(call.deadline.leftNanos(), LEAST_WAIT_NANOS),
+                    TimeUnit.NANOSECONDS);
+            return taken.thenCompose(_ -> answers).thenApply(topics -> {
+                timeout.cancel(false);
+                return responseOf(topics, call);
+            });
         }
 
         private CompletableFuture<PartitionProduceResponse> answer(String topic, PartitionProduceData part, Call call) {
             long unknown = call.software == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
             var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
             var answered = new CompletableFuture<Errors>();
-            return order.then(() -> intake.take(part.records(), call.software, call.deadline, call.whole.isEmpty())
-                            .thenApply(batch -> publishCharged(topic, part.index(), batch, call, answered)))
+            CompletableFuture<Long> outcome = order.then(
+                            () -> intake.take(part.records(), call.software, call.deadline, call.whole.isEmpty())
+                                    .thenApply(batch -> publishCharged(topic, part.index(), batch, call, answered)))
                     .thenCompose(base -> base)
-                    .thenApply(base -> base.orElse(unknown))
-                    .orTimeout(Math.max(call.deadline.leftNanos(), LEAST_WAIT_NANOS), TimeUnit.NANOSECONDS)
-                    .handle((offset, error) -> {
-                        ApiException cause = error == null ? null : answerFor(error);
-                        answered.complete(cause == null ? Errors.NONE : Errors.forException(cause));
-                        if (cause == null) {
-                            return response.setBaseOffset(offset);
-                        }
-                        return response.setErrorCode(KafkaErrors.codeOf(cause)).setErrorMessage(cause.getMessage());
-                    });
+                    .thenApply(base -> base.orElse(unknown));
+            call.outcomes.add(outcome);
+            return outcome.handle((offset, error) -> {
+                ApiException cause = error == null ? null : answerFor(error);
+                answered.complete(cause == null ? Errors.NONE : Errors.forException(cause));
+                if (cause == null) {
+                    return response.setBaseOffset(offset);
+                }
+                return response.setErrorCode(KafkaErrors.codeOf(cause)).setErrorMessage(cause.getMessage());
+            });
         }
 
         /** A batch that has been sent stays with the client library after its request has timed out, and is charged as long. */

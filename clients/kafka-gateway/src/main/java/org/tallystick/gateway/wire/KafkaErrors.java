@@ -38,13 +38,16 @@ public final class KafkaErrors {
             // Its threads have ended, and the next gateway can answer the same request.
             case RejectedExecutionException _ -> Errors.NOT_LEADER_OR_FOLLOWER.exception("This gateway is stopping.");
             case MalformedException malformed -> Errors.INVALID_REQUEST.exception(malformed.getMessage());
-            case TimeoutException _ ->
-                Errors.REQUEST_TIMED_OUT.exception("The exchange did not answer in time. It may have no quorum.");
+            case TimeoutException _ -> timedOut();
             case Throwable unexpected -> {
                 LOG.warn("A request failed unexpectedly", unexpected);
                 yield Errors.UNKNOWN_SERVER_ERROR.exception(unexpected.toString());
             }
         };
+    }
+
+    public static ApiException timedOut() {
+        return Errors.REQUEST_TIMED_OUT.exception("The exchange did not answer in time. It may have no quorum.");
     }
 
     private static Errors errorOf(Failure failure) {

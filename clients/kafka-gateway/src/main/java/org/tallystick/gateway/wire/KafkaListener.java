@@ -14,6 +14,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -29,11 +30,10 @@ public final class KafkaListener implements AutoCloseable {
     private final UserShares shares = new UserShares();
     private final @Nullable LoginFiles loginFiles;
     private final Channel port;
+    private volatile RequestHandler.@Nullable Source sessions;
 
     /** It accepts nobody until {@link #open}. */
-    public KafkaListener(
-            InetSocketAddress address, LoginPolicy loginPolicy, int threadCount, RequestHandler.Source sessions)
-            throws IOException {
+    public KafkaListener(InetSocketAddress address, LoginPolicy loginPolicy, int threadCount) throws IOException {
         if (loginPolicy instanceof LoginPolicy.Open && !address.getAddress().isLoopbackAddress()) {
             throw new IOException("Anyone who reaches " + address
                     + " could publish as this app, so only loopback may go without TLS and passwords");
@@ -52,7 +52,8 @@ public final class KafkaListener implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        admit(channel, new Login(loginPolicy, passwordChecks.of(channel), sessions), sessions);
+                        RequestHandler.Source source = Objects.requireNonNull(sessions);
+                        admit(channel, new Login(loginPolicy, passwordChecks.of(channel), source), source);
                     }
                 })
                 .bind(address)
@@ -75,7 +76,8 @@ public final class KafkaListener implements AutoCloseable {
         channel.pipeline().addLast(new RequestDecoder(connection), connection);
     }
 
-    public void open() {
+    public void open(RequestHandler.Source source) {
+        sessions = source;
         port.config().setAutoRead(true);
     }
 

@@ -32,9 +32,9 @@ class ReplacedClaimTest {
         var secondThread = Executors.newSingleThreadScheduledExecutor();
         try (var rig = GatewayRig.withNodesInThisJvm(folder);
                 var firstClient = TallyClient.connect(rig.newProfile(0, "desk"), ClientOptions.DEFAULT);
-                var secondClient = TallyClient.connect(folder.resolve("desk.profile"), ClientOptions.DEFAULT);
-                var firstPeers = new PeerGateways(cluster.get(0), cluster, () -> {});
-                var secondPeers = new PeerGateways(cluster.get(1), cluster, () -> {})) {
+                var secondClient = TallyClient.connect(folder.resolve("desk.profile"), ClientOptions.DEFAULT)) {
+            var firstPeers = new PeerGateways(cluster.get(0), cluster, () -> {});
+            var secondPeers = new PeerGateways(cluster.get(1), cluster, () -> {});
             var first = new ServingClaim(appOf(firstClient, folder), firstThread, "first", firstPeers);
             var second = new ServingClaim(appOf(secondClient, folder), secondThread, "second", secondPeers);
 

@@ -1,0 +1,174 @@
+package org.tallystick.gateway;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.TallyClient;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.admin.TopicsOnFirstUse;
+import org.tallystick.gateway.claim.PeerGateways;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.groups.GroupCoordinator;
+import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.ConnectionHandle;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GatewayStanding;
+import org.tallystick.gateway.wire.Inflow;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.LoginPolicy;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.RequestHandler;
+import org.tallystick.gateway.wire.ServedElsewhereException;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+
+/** The apps of one gateway process: all of a {@link Gateway} but its sockets and threads, so that the simulator can run it too. Thread-safe. */
+public final class ServedApps implements RequestHandler.Source {
+    private static final Logger LOG = LoggerFactory.getLogger(ServedApps.class);
+
+    /** Below the ten seconds for which Kafka's clients wait to be logged in. */
+    private static final long LOGIN_WAIT_SECONDS = 8;
+
+    /**
+     * What the process provides.
+     *
+     * @param socket its host's name and its port
+     * @param threads gives one of its threads for each app
+     */
+    public record Surroundings(
+            Address address,
+            String socket,
+            Function<ClientProfile, TallyClient> connect,
+            Supplier<ScheduledExecutorService> threads,
+            Supplier<Number> freeMemoryBytes) {}
+
+    private final GatewayOptions options;
+    private final Surroundings process;
+    private final PeerGateways peers;
+    private final Map<AppId, RequestRouter.Shared> apps = new ConcurrentHashMap<>();
+    private final CompletableFuture<ServedElsewhereException> stopped = new CompletableFuture<>();
+    final GatewayMeters meters;
+
+    public ServedApps(GatewayOptions options, Surroundings process) {
+        this.options = options;
+        this.process = process;
+        this.meters = new GatewayMeters(process.freeMemoryBytes);
+        this.peers = new PeerGateways(
+                process.address,
+                options.cluster(),
+                () -> apps.values().forEach(shared -> shared.claim().onPeerLost()));
+    }
+
+    public PeerGateways peers() {
+        return peers;
+    }
+
+    /** Completes if another gateway serves its only app. */
+    public CompletableFuture<ServedElsewhereException> stopped() {
+        return stopped;
+    }
+
+    Collection<RequestRouter.Shared> all() {
+        return apps.values();
+    }
+
+    @Override
+    public CompletableFuture<Void> admit(ClientProfile profile) {
+        return claim(profile, LOGIN_WAIT_SECONDS);
+    }
+
+    @Override
+    public GatewayStanding standing() {
+        if (apps.values().stream().anyMatch(shared -> shared.claim().isValid())) {
+            return GatewayStanding.SERVING;
+        }
+        return apps.values().stream().anyMatch(shared -> shared.claim().hasLapsed())
+                ? GatewayStanding.CUT_OFF
+                : GatewayStanding.IDLE;
+    }
+
+    @Override
+    public RequestHandler open(
+            ClientProfile profile,
+            MemoryShare memory,
+            ScheduledExecutorService thread,
+            String clientHost,
+            ConnectionHandle connection,
+            Inflow inflow) {
+        RequestRouter.Shared shared = sharedBy(profile);
+        return meters.measuring(
+                shared.app().name(), new RequestRouter(shared, peers, memory, thread, clientHost, connection, inflow));
+    }
+
+    /** Fails only if a gateway outside its cluster serves the app. Reading needs no claim, so it must go on without a quorum (P5). */
+    CompletableFuture<Void> claim(ClientProfile profile, long waitSeconds) {
+        ServingClaim claim = sharedBy(profile).claim();
+        return (claim.knowsItsHolder() ? claim.locate().<Void>thenApply(_ -> null) : claim.confirmedLately())
+                .copy()
+                .orTimeout(waitSeconds, TimeUnit.SECONDS)
+                .exceptionally(error -> {
+                    if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException refusal) {
+                        if (refusal.isByAPeer()) {
+                            return null;
+                        }
+                        throw refusal;
+                    }
+                    LOG.warn(
+                            "Groups and idempotent producers of {} cannot be served yet: {}",
+                            profile.credential().app().name(),
+                            KafkaErrors.asKafkas(error).getMessage());
+                    return null;
+                });
+    }
+
+    private RequestRouter.Shared sharedBy(ClientProfile profile) {
+        return apps.computeIfAbsent(profile.credential().app(), _ -> connect(profile));
+    }
+
+    private RequestRouter.Shared connect(ClientProfile profile) {
+        AppId id = profile.credential().app();
+        String member = profile.roster().memberName(id.member());
+        var app = new GatewayApp(process.connect.apply(profile), member, id, options.topics());
+        ScheduledExecutorService thread = process.threads.get();
+        var claim = new ServingClaim(app, thread, process.socket, peers);
+        var shared = new RequestRouter.Shared(
+                app,
+                claim,
+                new ProduceHandler(app, claim, thread, options.producerIdle()),
+                new GroupCoordinator(app, claim, thread),
+                new TopicsOnFirstUse(app));
+        String name = app.name();
+        meters.addApp(name, () -> holdsClaimOf(name));
+        claim.lost().thenAccept(reason -> stopServing(profile, shared, reason));
+        return shared;
+    }
+
+    private boolean holdsClaimOf(String app) {
+        return apps.values().stream()
+                .anyMatch(shared ->
+                        shared.app().name().equals(app) && shared.claim().isValid());
+    }
+
+    /** With several users the others go on, and the app's next login asks again. In a cluster it stands by from then on. */
+    private void stopServing(ClientProfile profile, RequestRouter.Shared shared, ServedElsewhereException reason) {
+        shared.coordinator().close();
+        Thread.startVirtualThread(shared.app().client()::close);
+        if (options.loginPolicy() instanceof LoginPolicy.Open && !reason.isByAPeer()) {
+
+            stopped.complete(reason);
+        } else {
+            LOG.warn("{}", reason.getMessage());
+            apps.remove(profile.credential().app(), shared);
+            if (reason.isByAPeer()) {
+                var _ = sharedBy(profile).claim().locate();
+            }
+        }
+    }
+}

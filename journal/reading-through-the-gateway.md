@@ -1,0 +1,57 @@
+# Reading through the gateway
+
+Each figure is from one run on four nodes on loopback, unless it says otherwise.
+
+## Receipts
+
+**Problem.** A fetch of `__receipts.TOPIC` brought one receipt for each partition, after four questions to a quorum.
+
+A subscriber could have made receipts from the ranges that it verifies. But a range of 256 batches has one certificate, so a receipt would carry up to 256 headers.
+`receiptsFrom` asks where the log ends once, and then fetches 16 batches at a time. It builds each slice's Merkle tree once.
+
+| Receipts a second, for messages of 1 KiB, on 12 cores of their own | Before | After | Bytes before and after |
+|---|---|---|---|
+| One partition with large batches | 156 and 199 | 14,233 and 18,239 | 3,020 and 3,700 |
+| 64 partitions with one message in a batch | 2,748 and 3,166 | 11,414 and 12,762 | 3,160 and 4,470 |
+| One such partition, with only 400 messages | 214 and 212 | 7,746 and 9,073 | 3,170 and 4,000 |
+
+## A live record beside a backlog
+
+**Problem.** A connection had one subscriber, which was paused once 16 MiB were read ahead. A new record of a quiet partition then waited behind the backlog that was already on its way.
+
+To pause single partitions was not built: the library drops what it has fetched for a paused one, so a slow consumer's backlog would be read up to three times.
+Instead the partitions that are behind move to a second subscriber, at their last chain hash, and only that one is paused. A connection that is behind everywhere or nowhere keeps one.
+
+A librdkafka consumer read 140 MB at 5 MB a second, and 20 live records, on shared and busy cores. The slowest took 5.8 s before, 0.6 s after, and 0.4 s with Kafka's own broker.
+
+## A group of nodes that is down
+
+| Option | Why not |
+|---|---|
+| One broker for each group, at the same address | The Java client would try each alias of a frozen gateway in turn, and kafkajs must see one broker. Not measured. |
+| Show the group's partitions without a leader | One node must still be readable (P5). |
+| **End the wait early, on connections that use two groups.** | Chosen. |
+
+A wait of 250 ms makes the gateway ask the group whether it has a quorum, and a second without a yes ends the wait. So a slow change of leader ends none.
+A fetch no longer waits for partitions that have yet to start. A batch that has been sent for a producer that is not idempotent still holds its connection, since an early error would double it.
+
+| In the healthy partition | Before | After |
+|---|---|---|
+| A record for a librdkafka consumer that starts then | 4.2 s | 0.02 s |
+| The answer to a librdkafka producer that also writes to the other | 29 s | under 0.05 s |
+| The same for an idempotent Java producer, just as the group dies | not measured | 1.3 s |
+
+The figures before are from an earlier commit on two busy cores.
+
+## firehose
+
+Seven nodes and all clients shared 12 cores, at 40,000 messages a second, with the data in memory and a profiler in the clients.
+
+| | p50 | p99 | Clients' CPU for a message |
+|---|---|---|---|
+| Our own client | 13.1 ms | 25.3 ms | 39 µs |
+| Kafka's client and the gateway | 16.6 ms | 41.5 ms | 85 µs |
+| The same with `linger.ms=1`, on a busier host | 22 ms | 174 ms | 92 µs |
+
+Kafka's own clients took 21 µs, the gateway's threads 23, and the library 27. The profile is flat: a batch holds only a few records, so the cost is in futures, wake-ups and system calls.
+A timer for each batch took 2.6 µs by the profile, and there is now one for each request. That gain was not measured by itself.

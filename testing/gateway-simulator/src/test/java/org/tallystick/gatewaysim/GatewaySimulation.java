@@ -1,0 +1,190 @@
+package org.tallystick.gatewaysim;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.SimulatedClients;
+import org.tallystick.client.model.Content;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.faults.lies.Lie;
+import org.tallystick.faults.lies.RecoveryLies;
+import org.tallystick.faults.lies.RetiredKeyLies;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.simulator.SimulatedExchange;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.World;
+
+/**
+ * One seed: Kafka clients use a cluster of gateways through a storm, in which gateways die, freeze and are cut off while nodes fail and lie.
+ * Then all is mended but the lies, and everything must come right. Only {@link SimulatingLoader} may load it.
+ */
+public final class GatewaySimulation {
+    static final String TOPIC = "orders";
+    static final int PARTITIONS = 3;
+
+    private static final List<Lie> LIES = Stream.of(Lie.values())
+            .filter(lie -> !List.of(Lie.FORBIDDEN_SLICE, Lie.FLOOD, Lie.SURVEY_BY_A_STOLEN_KEY)
+                    .contains(lie))
+            .filter(lie -> !RetiredKeyLies.LIES.contains(lie) && !RecoveryLies.LIES.contains(lie))
+            .toList();
+
+    final World world;
+    final SimulatedExchange exchange;
+    final SimulatedClients clients;
+    final ClientProfile profile;
+    final List<Address> addresses;
+
+    private final Dice dice;
+    private final Map<Address, SimulatedGateway> gateways = new HashMap<>();
+    private final List<SimulatedProducer> producers = new ArrayList<>();
+    private final List<List<String>> logs =
+            Stream.<List<String>>generate(ArrayList::new).limit(PARTITIONS).toList();
+    private final CompletableFuture<Topic> topic = new CompletableFuture<>();
+    private boolean isStormy = true;
+
+    private GatewaySimulation(World world, SimulatedClients clients) {
+        this.world = world;
+        this.clients = clients;
+        this.dice = world.dice();
+        this.exchange = new SimulatedExchange(world, dice.oneOf(List.of(4, 4, 4, 7)), Tuning.DEFAULT);
+        SimulatedMembers members = exchange.context().founders();
+        SimulatedMembers.App app = members.app(0, "desk");
+        this.profile = new ClientProfile(members.roster(), app.keys(), app.credential(), 0);
+        this.addresses = IntStream.range(0, dice.nextInt(2, 4))
+                .mapToObj(n -> new Address("gateway-" + n, 9092))
+                .toList();
+    }
+
+    /** Returns the run's fingerprint. */
+    public static long run(long seed, @Nullable Consumer<String> trace) {
+        var world = new World(seed, trace);
+        try (var clients = new SimulatedClients()) {
+            new GatewaySimulation(world, clients).run();
+        }
+        return world.fingerprint();
+    }
+
+    private void run() {
+        List<SimulatedMachine> liars = dice.shuffled(exchange.machines())
+                .subList(0, dice.nextInt(exchange.context().founders().maxFaulty() + 1));
+        liars.forEach(liar -> exchange.conspiracy().recruit(liar, dice.someOf(LIES, 0.15), 0.4));
+        exchange.conspiracy().setLying(false);
+        exchange.startAll();
+        exchange.createTopic(TOPIC, PARTITIONS, 0, topic::complete);
+        exchange.runUntil(topic::isDone);
+        addresses.forEach(this::startGateway);
+        var audit = new GroupAudit(this);
+        IntStream.range(0, dice.nextInt(2, 4)).forEach(_ -> audit.consumers.add(new SimulatedConsumer(this, audit)));
+
+        exchange.conspiracy().setLying(true);
+        world.repeat(World.SECOND, () -> isStormy, this::addProducer);
+        world.repeat(dice.anyScale(World.SECOND, 6 * World.SECOND), () -> isStormy, this::strike);
+        exchange.runFor(dice.nextLong(15 * World.SECOND, 50 * World.SECOND));
+        isStormy = false;
+
+        exchange.await(
+                Invariant.PROGRESS,
+                () -> producers.stream().allMatch(SimulatedProducer::isDone)
+                        ? Optional.empty()
+                        : Optional.of("a producer is stuck"));
+        producers.forEach(producer -> producer.assertLoggedOnceInOrderAsAcknowledged(this));
+        exchange.await(
+                Invariant.PROGRESS,
+                () -> audit.hasCommittedAll() ? Optional.empty() : Optional.of("the group is stuck"));
+    }
+
+    /** A producer's first batch takes another path than the rest, so most live briefly. */
+    private void addProducer() {
+        var producer = new SimulatedProducer(this, "producer-" + producers.size(), dice.nextInt(PARTITIONS));
+        producers.add(producer);
+        long untilMicros = world.nowMicros() + dice.anyScale(World.SECOND, 30 * World.SECOND);
+        world.repeat(
+                dice.anyScale(100 * World.MILLISECOND, 3 * World.SECOND),
+                () -> isStormy && world.nowMicros() < untilMicros,
+                producer::offerBatch);
+    }
+
+    private void strike() {
+        Address address = dice.oneOf(addresses);
+        SimulatedGateway gateway = Objects.requireNonNull(gatewayAt(address));
+        switch (dice.nextInt(6)) {
+            case 0 -> forAWhile(gateway, "dead", gateway::kill, () -> startGateway(address));
+            case 1 -> forAWhile(gateway, "frozen", () -> gateway.isFrozen = true, () -> gateway.isFrozen = false);
+            case 2 ->
+                forAWhile(
+                        gateway,
+                        "cut off",
+                        () -> {
+                            gateway.isCutOff = true;
+                            gateway.breakConnections();
+                        },
+                        () -> gateway.isCutOff = false);
+            case 3 ->
+                forAWhile(
+                        gateway,
+                        "behind a firewall",
+                        () -> gateway.isBehindAFirewall = true,
+                        () -> gateway.isBehindAFirewall = false);
+            case 4 -> dice.someOf(gateway.links, 0.7).forEach(KafkaLink::close);
+            default -> {
+                List<SimulatedMachine> some = dice.someOf(exchange.machines(), 0.35);
+                forAWhile(
+                        some,
+                        "without power",
+                        () -> some.forEach(SimulatedMachine::cutPower),
+                        () -> some.forEach(SimulatedMachine::start));
+            }
+        }
+    }
+
+    private void forAWhile(Object victim, String state, Runnable begin, Runnable end) {
+        long micros = dice.anyScale(500 * World.MILLISECOND, 15 * World.SECOND);
+        world.trace(victim, () -> "** is " + state + " for " + micros / 1000 + " ms");
+        begin.run();
+        world.after(micros, end);
+    }
+
+    private void startGateway(Address address) {
+        SimulatedGateway last = gatewayAt(address);
+        if (last == null || !last.isAlive) {
+            gateways.put(address, new SimulatedGateway(this, address));
+        }
+    }
+
+    /** The last process that has run there. */
+    @Nullable
+    SimulatedGateway gatewayAt(Address address) {
+        return gateways.get(address);
+    }
+
+    /** The values that the members have certified. */
+    List<String> logOf(int partition) {
+        List<String> values = logs.get(partition);
+        for (Batch batch :
+                exchange.context().messageRecord().log(topic.resultNow().partitionId(partition))) {
+            if (batch.header().firstOffset() == values.size()) {
+                batch.slices()
+                        .forEach(slice -> slice.records()
+                                .toList()
+                                .forEach(record -> values.add(
+                                        Utils.utf8(Content.decode(record).value()))));
+            }
+        }
+        return values;
+    }
+}

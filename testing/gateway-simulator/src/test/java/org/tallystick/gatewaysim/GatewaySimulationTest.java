@@ -1,0 +1,42 @@
+package org.tallystick.gatewaysim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.InvocationTargetException;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** For other seeds, set {@code -Dseeds=FROM..TO}. With {@code -Dtrace}, it prints every message and fault. */
+class GatewaySimulationTest {
+    private static final ClassLoader LOADER = new SimulatingLoader();
+
+    static LongStream seeds() {
+        String[] range = System.getProperty("seeds", "1..12").split("[.][.]", -1);
+        return LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void recordsAreLoggedOnceAndReadByOneOwnerWhoResumesAtItsCommit(long seed) throws Throwable {
+        run(seed);
+    }
+
+    @Test
+    void aSeedReplaysExactly() throws Throwable {
+        assertThat(run(0)).isEqualTo(run(0));
+    }
+
+    private static long run(long seed) throws Throwable {
+        Consumer<String> trace = System.getProperty("trace") == null ? null : System.out::println;
+        try {
+            return (long) LOADER.loadClass(GatewaySimulation.class.getName())
+                    .getMethod("run", long.class, Consumer.class)
+                    .invoke(null, seed, trace);
+        } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+        }
+    }
+}
