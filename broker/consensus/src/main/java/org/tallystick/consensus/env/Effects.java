@@ -47,6 +47,11 @@ public interface Effects {
     /** Answers a peer with {@code HistoryServer.answer}, away from the replica's thread. May be dropped. */
     void serveHistory(int member, HistoryQuery query);
 
+    /** Looks in this node's cold history, and then tells {@code Replica.resumePoints}. Returns false if the node keeps none. */
+    default boolean findResumePoint(int partition) {
+        return false;
+    }
+
     /**
      * The partition's next batches are certified: acknowledge and deliver them. Ranges come in order, with a gap only
      * where this replica has jumped to a trim point, and

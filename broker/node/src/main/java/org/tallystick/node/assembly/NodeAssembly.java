@@ -5,12 +5,15 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.ColdHistory;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.catchup.GovernanceBranch;
 import org.tallystick.consensus.catchup.HistoryServer;
@@ -84,7 +87,7 @@ public final class NodeAssembly {
     private final NodeObserver observer;
     private final MeterRegistry meters;
     private final Store store;
-    private final PeerSender peers;
+    private final Piggyback peers;
     private final Inspector inspector;
     private final StageTimes stageTimes;
     private final SliceTracer tracer;
@@ -95,6 +98,7 @@ public final class NodeAssembly {
     private final PeerReadPool peerReads;
     private final DiskSpaceMonitor diskSpace;
     private final Scrubber scrubber;
+    private final @Nullable ColdWork cold;
     private final SubmissionQueue submissions;
     private final ReplicaQueue fromParent;
     private final ReplicaQueue queries;
@@ -108,6 +112,8 @@ public final class NodeAssembly {
     private volatile long governanceHeightOwed = Long.MAX_VALUE;
     private volatile long vouchesUntil = Long.MIN_VALUE;
 
+    private volatile boolean isCurrent;
+
     /** Recovers from the platform's store. Nothing runs before {@link #start}, or the first {@link #turn}. */
     public NodeAssembly(Settings settings, Platform platform, NodeObserver observer, MeterRegistry meters) {
         this.settings = settings;
@@ -116,7 +122,8 @@ public final class NodeAssembly {
         this.meters = meters;
         Seat seat = settings.seat;
         store = platform.store();
-        peers = platform.peers();
+        peers = new Piggyback(platform.peers(), platform::nowMicros);
+        cold = platform.cold();
         RecoveredState recovered = platform.stateToStartFrom(store.recovered());
         observer.onRecovered(recovered);
 
@@ -135,6 +142,7 @@ public final class NodeAssembly {
         flusher = new Flusher(
                 new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()),
                 platform,
+                peers,
                 surplusVotes,
                 stageTimes,
                 meters);
@@ -145,7 +153,7 @@ public final class NodeAssembly {
         fromParent = platform.newInbox();
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
-        standings = new StandingRelay(seat, settings.keys.signing(), platform, queries, this::report);
+        standings = new StandingRelay(seat, settings.keys.signing(), platform, peers, queries, this::report);
         serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
         platform.loadEvidence().forEach(replica::onEvidence);
@@ -168,6 +176,11 @@ public final class NodeAssembly {
     public void start() {
         diskSpace.start();
         scrubber.start();
+        if (cold != null) {
+            cold.start(platform, () -> !isCurrent, meters);
+        } else {
+            ColdWork.showNoTrouble(meters);
+        }
     }
 
     /**
@@ -185,6 +198,7 @@ public final class NodeAssembly {
         vouchesUntil = replica.vouchesUntil();
         serving.finishTurn();
         surplusVotes.review(replica::isSettled, platform.nowMicros());
+        peers.onTurnEnded(replica.isBetweenWaves());
         return dueMicros;
     }
 
@@ -218,7 +232,7 @@ public final class NodeAssembly {
         }
         boolean mayWait = inspected.message() instanceof Envelope envelope
                 ? !surplusVotes.count(envelope)
-                : inspected.message() instanceof Relay;
+                : inspected.message() instanceof Relay || inspected.message().mayPiggyback();
         long queuedAt = platform.nowMicros();
         boolean isSample = peerMessages.picks();
         Consumer<Replica> input = replica -> {
@@ -335,6 +349,14 @@ public final class NodeAssembly {
         }
 
         @Override
+        public boolean findResumePoint(int partition) {
+            if (cold != null) {
+                cold.findResumePoint(partition, queries);
+            }
+            return cold != null;
+        }
+
+        @Override
         public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
             observer.onCertified(batches, range);
             serving.certified(batches, range);
@@ -360,6 +382,7 @@ public final class NodeAssembly {
 
         @Override
         public void standingChanged(Standing standing) {
+            isCurrent = standing == Standing.CURRENT;
             observer.onStandingChanged(standing);
             serving.standingChanged(standing);
         }
@@ -414,12 +437,17 @@ public final class NodeAssembly {
 
         @Override
         public void read(Runnable task) {
-            platform.worker(Platform.Job.CLIENT_READS).execute(task);
+            platform.worker(Platform.Job.CLIENT_READS).execute(() -> ColdHistory.withoutWaiting(task));
         }
 
         @Override
         public void readBacklog(Runnable task) {
-            platform.worker(Platform.Job.BACKLOG_READS).execute(task);
+            platform.worker(Platform.Job.BACKLOG_READS).execute(() -> ColdHistory.withoutWaiting(task));
+        }
+
+        @Override
+        public void readCold(Runnable task) {
+            Objects.requireNonNull(cold).reads().execute(task);
         }
 
         @Override

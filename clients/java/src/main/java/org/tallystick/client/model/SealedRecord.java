@@ -3,7 +3,6 @@ package org.tallystick.client.model;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidAlgorithmParameterException;
-import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -61,13 +60,12 @@ public record SealedRecord(TopicKeyId keyId, byte[] salt, Digest commitment, Byt
 
     /** @param messageKey one that is never used for another text or origin */
     public static byte[] seal(TopicKeyId keyId, byte[] salt, byte[] messageKey, RecordOrigin origin, byte[] plain) {
-        byte[] header = new ByteWriter(HEADER_BYTES)
+        byte[] record = new ByteWriter(plain.length + OVERHEAD_BYTES)
                 .u8(MARK)
                 .put(keyId)
                 .raw(salt)
                 .put(commitmentTo(messageKey))
-                .toArray();
-        byte[] record = Arrays.copyOf(header, plain.length + OVERHEAD_BYTES);
+                .array();
         try {
             cipherFor(Cipher.ENCRYPT_MODE, messageKey, origin).doFinal(plain, 0, plain.length, record, HEADER_BYTES);
             return record;

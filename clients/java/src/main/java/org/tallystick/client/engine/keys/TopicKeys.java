@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.keys;
 
-import com.google.crypto.tink.prf.Prf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ public final class TopicKeys implements RecordSealer {
 
     private final Map<TopicKeyId.Series, byte[]> seeds = new HashMap<>(0);
     private byte @Nullable [] partitioning;
-    private final @Nullable Prf partitioner;
+    private final @Nullable HmacKey partitioner;
     private final @Nullable TopicKey latest;
     private final @Nullable String objection;
 
@@ -64,7 +63,7 @@ public final class TopicKeys implements RecordSealer {
         }
         grants.forEach(this::open);
         latest = grants.isEmpty() ? null : keys.get(grants.get(0).keyId());
-        partitioner = partitioning == null ? null : TopicKey.hmac(partitioning);
+        partitioner = partitioning == null ? null : new HmacKey(partitioning);
         objection = findObjection();
     }
 
@@ -96,9 +95,14 @@ public final class TopicKeys implements RecordSealer {
     }
 
     private @Nullable TopicKey key(TopicKeyId id) {
-        TopicKey key = keys.get(id);
+        TopicKey key = isLatest(id) ? latest : keys.get(id);
         byte[] seed = key == null ? seeds.get(id.series()) : null;
         return seed == null ? key : TopicKey.fromSeed(seed, id);
+    }
+
+    /** Nearly every record names it, which spares a look-up. */
+    private boolean isLatest(TopicKeyId id) {
+        return latest != null && latest.id.equals(id);
     }
 
     /** Whether that catalog would give the same keys. */
@@ -114,7 +118,8 @@ public final class TopicKeys implements RecordSealer {
 
     /** True if reading more of the governance log could open this record. */
     public boolean lacksKeyOf(SealedRecord record) {
-        return !keys.containsKey(record.keyId())
+        return !isLatest(record.keyId())
+                && !keys.containsKey(record.keyId())
                 && !seeds.containsKey(record.keyId().series());
     }
 
@@ -199,7 +204,7 @@ public final class TopicKeys implements RecordSealer {
 
     /** Not negative. Without the topic's keys, nobody can tell which partition a guessed key would go to. */
     public int hashOf(byte[] messageKey) {
-        return ByteBuffer.wrap(TopicKey.compute(Objects.requireNonNull(partitioner), messageKey, Integer.BYTES))
+        return ByteBuffer.wrap(Objects.requireNonNull(partitioner).hash(messageKey))
                         .getInt()
                 & Integer.MAX_VALUE;
     }
