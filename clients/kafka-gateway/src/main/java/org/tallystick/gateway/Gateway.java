@@ -11,8 +11,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
@@ -26,7 +24,7 @@ import org.tallystick.ledger.roster.Address;
 
 /** A running gateway. It writes nothing to its own disk: all that must outlive it is in the exchange. */
 public final class Gateway implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
     /** Long enough to take over while leaders change, or the gateway would call itself ready and then be refused. */

@@ -20,6 +20,7 @@ import org.tallystick.faults.lies.Dice;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.RecoveryLies;
 import org.tallystick.faults.lies.RetiredKeyLies;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.roster.Address;
@@ -103,9 +104,12 @@ public final class GatewaySimulation {
                         ? Optional.empty()
                         : Optional.of("a producer is stuck"));
         producers.forEach(producer -> producer.assertLoggedOnceInOrderAsAcknowledged(this));
+        List<Integer> ends = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> logOf(partition).size())
+                .toList();
         exchange.await(
                 Invariant.PROGRESS,
-                () -> audit.hasCommittedAll() ? Optional.empty() : Optional.of("the group is stuck"));
+                () -> audit.hasCommitted(ends) ? Optional.empty() : Optional.of("the group is stuck"));
     }
 
     /** A producer's first batch takes another path than the rest, so most live briefly. */
@@ -179,12 +183,18 @@ public final class GatewaySimulation {
                 exchange.context().messageRecord().log(topic.resultNow().partitionId(partition))) {
             if (batch.header().firstOffset() == values.size()) {
                 batch.slices()
-                        .forEach(slice -> slice.records()
-                                .toList()
-                                .forEach(record -> values.add(
-                                        Utils.utf8(Content.decode(record).value()))));
+                        .forEach(slice -> slice.records().toList().forEach(record -> values.add(valueOf(record))));
             }
         }
         return values;
+    }
+
+    /** A liar's app may log bytes that are no record, and a consumer then gets those. */
+    private static String valueOf(byte[] record) {
+        try {
+            return Utils.utf8(Objects.requireNonNullElse(Content.decode(record).value(), new byte[0]));
+        } catch (MalformedException e) {
+            return Utils.utf8(record);
+        }
     }
 }

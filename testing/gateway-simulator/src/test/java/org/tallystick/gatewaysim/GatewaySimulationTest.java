@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.InvocationTargetException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** For other seeds, set {@code -Dseeds=FROM..TO}. With {@code -Dtrace}, it prints every message and fault. */
+/** For other seeds, set {@code -Dseeds=7,100..200}. With {@code -Dtrace}, it prints every message and fault. */
 class GatewaySimulationTest {
     private static final ClassLoader LOADER = new SimulatingLoader();
 
     static LongStream seeds() {
-        String[] range = System.getProperty("seeds", "1..12").split("[.][.]", -1);
-        return LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[range.length - 1]));
+        return Stream.of(System.getProperty("seeds", "1..12").split(",", -1))
+                .map(range -> range.split("[.][.]", -1))
+                .flatMapToLong(
+                        ends -> LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[ends.length - 1])));
     }
 
     @ParameterizedTest(name = "seed {0}")

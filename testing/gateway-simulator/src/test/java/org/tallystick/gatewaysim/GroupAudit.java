@@ -47,15 +47,14 @@ final class GroupAudit {
         long next = offset;
         for (var record : records.records()) {
             assertThat(record.offset()).isEqualTo(next++);
-            assertThat(Utils.utf8(record.value()))
+            assertThat(record.hasValue() ? Utils.utf8(record.value()) : "")
                     .isEqualTo(simulation.logOf(partition).get((int) record.offset()));
         }
         return next;
     }
 
-    boolean hasCommittedAll() {
+    boolean hasCommitted(List<Integer> ends) {
         return IntStream.range(0, GatewaySimulation.PARTITIONS)
-                .allMatch(partition ->
-                        confirmed[partition] == simulation.logOf(partition).size());
+                .allMatch(partition -> confirmed[partition] >= ends.get(partition));
     }
 }
