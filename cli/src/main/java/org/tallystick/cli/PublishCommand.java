@@ -24,6 +24,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -102,7 +103,12 @@ final class PublishCommand implements Callable<Integer> {
         Input input = openInput();
         ReceiptFolder folder = receipts == null ? null : new ReceiptFolder(receipts, topicName);
         try (TallyClient client = profile.connect()) {
-            TopicArguments.find(client, topicName, partition);
+            if (partition == null) {
+                Names.require(topicName);
+                client.prepareToPublish(topicName).join();
+            } else {
+                TopicArguments.find(client, topicName, partition);
+            }
             PublisherOptions ids =
                     instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
             Publisher publisher =
