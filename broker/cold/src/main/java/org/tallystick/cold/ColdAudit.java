@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.storage.history.HeightSet;
 
@@ -70,13 +71,19 @@ final class ColdAudit {
     private HeightSet listAndExpire(int partition) throws IOException {
         long head = parts.store().height(partition);
         long trimmed = parts.store().startHeight(partition);
+        long trimmedMillis = parts.store().localLog().startMillis(partition);
+        int recovery = parts.store().localLog().branch(partition).recovery();
+        // A quiet log may never reach the heights of a branch that it gave up. Its own later batches are never older
+        // than its trim point.
+        Predicate<SegmentName> isExpired = name ->
+                name.lastHeight() <= trimmed || (name.recovery() < recovery && name.lastMillis() < trimmedMillis);
         var named = new HeightSet();
         SegmentName last = null;
         List<SegmentName> page;
         do {
             page = parts.bucket().namesAfter(partition, last == null ? "" : last.text(), NodeBucket.KEYS_PER_LISTING);
             for (SegmentName name : page) {
-                if (name.lastHeight() <= trimmed) {
+                if (isExpired.test(name)) {
                     parts.bucket().delete(name);
                     parts.counters().expiredSegments.increment();
                 } else {
@@ -86,7 +93,7 @@ final class ColdAudit {
             }
         } while (page.size() == NodeBucket.KEYS_PER_LISTING && page.getFirst().lastHeight() <= head);
         // It names publishers, and so must not outlast a topic that has been deleted or has fallen silent.
-        if (last != null && last.lastHeight() <= trimmed) {
+        if (last != null && named.isEmpty()) {
             parts.bucket().deleteResumePoint(partition);
         }
         return named;

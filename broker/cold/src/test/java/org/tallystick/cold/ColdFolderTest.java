@@ -134,6 +134,27 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aLostBranchExpiresThoughTheLogNeverReachesItsHeights() throws IOException {
+        log.publish(300, 1000);
+        grow(3, Retention.DEFAULT);
+        long lostAtMillis = log.clockMillis;
+        log.close();
+        log = new PeersLog(folder.resolve("recovered"));
+        log.publish(300, 1000);
+        log.recover();
+        log.clockMillis = lostAtMillis;
+        restartOn("rebuilt", ColdNode.SEAL);
+
+        for (int i = 0; i < 3; i++) {
+            log.checkpoint(Retention.SHORTEST);
+            node.follow();
+            node.pass(KEEP_MILLIS);
+        }
+
+        assertThat(objects.keys).singleElement().asString().contains("/seals/");
+    }
+
+    @Test
     void aCheckpointProvesNoResumePointWithOtherSequenceNumbers() {
         grow(2, Retention.DEFAULT);
         ResumePoint point = Objects.requireNonNull(node.resumePoint());

@@ -20,13 +20,6 @@ public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
     /** Reading costs money there, so its scrub is so much slower than the disk's. */
     private static final int SCRUB_SLOWDOWN = 4;
 
-    /** For a node that has none, so that the same alert rules suit every node. */
-    static void showNoTrouble(MeterRegistry meters) {
-        meters.counter("cold.failures");
-        meters.counter("cold.faults");
-        Gauge.builder("cold.overdue-seconds", () -> 0).register(meters);
-    }
-
     void start(Platform platform, BooleanSupplier isCatchingUp, MeterRegistry meters) {
         ColdCounters counters = history.counters();
         Map.of(

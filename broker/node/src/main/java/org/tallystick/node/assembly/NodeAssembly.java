@@ -178,8 +178,6 @@ public final class NodeAssembly {
         scrubber.start();
         if (cold != null) {
             cold.start(platform, () -> !isCurrent, meters);
-        } else {
-            ColdWork.showNoTrouble(meters);
         }
     }
 

@@ -31,6 +31,10 @@ public final class HeightSet {
         }
     }
 
+    public synchronized boolean isEmpty() {
+        return lastByAfter.isEmpty();
+    }
+
     /** How far the set goes on from that height without a gap. It is the height itself if the next is missing. */
     public synchronized long endOfRunAfter(long height) {
         Map.Entry<Long, Long> run = lastByAfter.floorEntry(height);

@@ -46,6 +46,11 @@ public final class LocalLog implements TrimState {
         return storeState.partitionCount();
     }
 
+    /** The time of the last batch that is trimmed. */
+    public long startMillis(int partition) {
+        return storeState.bounds(partition).start().timeMillis();
+    }
+
     public LogSize size(int partition) {
         return storeState.size(partition);
     }

@@ -28,6 +28,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.LocalColdStores;
 
 /** What docs/guides/operations.md says, on real nodes watched by a real Prometheus. */
 class OperationsTest {
@@ -40,7 +41,13 @@ class OperationsTest {
 
     @Test
     void anOperatorSeesAnExchangeGoFromWellToLiedToToStopped() throws Exception {
-        List<Address> ports = httpPorts(Founding.onLoopback(folder.resolve("exchange"), MEMBERS));
+        ExchangeFolder files = Founding.onLoopback(folder.resolve("exchange"), MEMBERS);
+        // The first member, whose series are counted, has the usual settings. The others also have those of cold
+        // history.
+        String usual = Files.readString(files.configFile(0));
+        LocalColdStores.addTo(files, Map.of());
+        Files.writeString(files.configFile(0), usual);
+        List<Address> ports = httpPorts(files);
         try (var prometheus = new Prometheus(folder, ports);
                 var exchange = FaultyExchange.start(ExchangePlan.of(folder.resolve("exchange"), MEMBERS))) {
             await(prometheus, "count(tallystick_ready == 1) == 4");
