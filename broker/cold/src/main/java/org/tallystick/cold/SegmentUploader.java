@@ -35,6 +35,7 @@ final class SegmentUploader {
     private boolean isAtTheEnd;
 
     private long listAgainAtMillis;
+    private long lookedAtMillis;
     private @Nullable Waiting waiting;
 
     /** The log's total when its last batch had been uploaded. Without it, what waits has to be read to be measured. */
@@ -84,8 +85,10 @@ final class SegmentUploader {
             point.compareAndSet(null, taken);
         } else {
             dueSinceMillis = NOT_DUE;
+            lookedAtMillis = now.millis();
             return false;
         }
+        lookedAtMillis = now.millis();
         return true;
     }
 
@@ -95,7 +98,7 @@ final class SegmentUploader {
             if (totalBytesUploaded.isEmpty()) {
                 return true;
             }
-            waiting = new Waiting(now.millis(), totalBytesUploaded.getAsLong());
+            waiting = new Waiting(lookedAtMillis, totalBytesUploaded.getAsLong());
         }
         ColdSettings settings = parts.settings();
         long bytes = size.totalBytes() - waiting.totalBytesBefore;
@@ -122,7 +125,7 @@ final class SegmentUploader {
                 && waiting == null
                 && !hasResumePoint
                 && draft.weightBytes() < parts.settings().segmentBytes()) {
-            waiting = new Waiting(now.at(draft.firstMillis()), size.totalBytes() - draft.weightBytes());
+            waiting = new Waiting(now.at(draft.firstMillis()), size.totalBytes() - draft.batchBytes());
             return;
         }
         upload(cut);

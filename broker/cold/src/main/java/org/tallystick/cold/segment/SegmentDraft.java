@@ -98,7 +98,10 @@ public final class SegmentDraft {
         return firstMillis;
     }
 
-    /** Its size if its batches were not packed. */
+    /** The size of its batches as they travel. */
+ public long batchBytes() { return entries.stream().mapToLong(SegmentDirectory.Entry::batchBytes).sum(); }
+
+ /** Its size if its batches were not packed. */
     public long weightBytes() {
         return weightBytes;
     }
