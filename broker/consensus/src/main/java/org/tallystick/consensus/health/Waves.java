@@ -10,24 +10,42 @@ import org.tallystick.consensus.env.Clock;
  * <p>A wave begins with the first proposal that this node makes or sees, and the other leaders join it. The next is due an interval
  * later, and relays leave just before that. So no clocks need agree, and after a quiet spell nothing waits.
  *
- * <p>A liar can begin waves at twice the usual rate, or make each wait a third of an interval for its proposal. It can put no wave off,
- * since whoever sees one begin may join it (P8). Distant leaders do the same by chance, which leaves a plain pace.
+ * <p>A slice that misses its wave loses a whole interval. So a node that is ahead of the others lengthens its interval until they are
+ * in step, and relays leave earlier when proposals take longer to arrive. See journal/waves-in-step.md.
+ *
+ * <p>A liar can begin waves at twice the usual rate, or make each wait a third of an interval for its proposal. It can put no wave off by
+ * more than a twentieth of an interval, and whoever sees one begin may join it (P8). Distant leaders do the same by chance, which leaves a plain pace.
  */
 public final class Waves {
     /** With so many leaders in a wave, the next is sure to have work too. */
     private static final int BUSY_LEADERS = 3;
 
-    /** Relays leave this part of an interval before their wave. */
-    private static final int LEAD_DIVISOR = 5;
+    /** Relays leave at least this part of an interval before their wave. */
+    private static final int LEAD_DIVISOR = 6;
 
     /** A leader may join a wave for this part of an interval. */
     private static final int WINDOW_DIVISOR = 3;
+
+    /** A proposal takes about this part of an interval to reach a peer's replica. An error here only changes all intervals alike. */
+    private static final int TRIP_DIVISOR = 8;
+
+    /** A node makes up this part of its offset in each wave. More would mostly follow the noise. */
+    private static final int CORRECTION_DIVISOR = 8;
 
     private final Clock clock;
     private final long self;
     private final LongSupplier intervalMicros;
     private long beganAt = Clock.NEVER;
     private long relayedAt = Clock.NEVER;
+
+    /** When this wave would have begun, had this node's turn not been late. */
+    private long dueAt = Clock.NEVER;
+
+    /** What is added to the present interval, to get in step. */
+    private long correctionMicros;
+
+    /** Whether a peer began this wave before it was due here. */
+    private boolean isBehind;
 
     /** The time between the last two waves. */
     private long lastGapMicros = Long.MAX_VALUE;
@@ -53,39 +71,63 @@ public final class Waves {
     /** For this node's own proposals too. */
     public void onProposal(int member) {
         long leader = 1L << member;
-        boolean isNew = (leaders & leader) == 0;
-        long age = clock.since(beganAt);
         // A leader that is not in this wave yet is more likely late for it than early for the next.
-        if (age >= intervalMicros() * (isNew ? 3 : 2) / 4) {
-            begin(age);
-        } else if (isNew && age < windowMicros()) {
-            spreadMicros = Math.max(spreadMicros, age * 3 / 2);
+        int quarters = (leaders & leader) == 0 ? 3 : 2;
+        if (clock.since(dueAt) >= intervalMicros() * quarters / 4 && clock.since(beganAt) >= intervalMicros() / 4) {
+            begin();
         }
-        leaders |= leader;
-        expected &= ~leader;
+        if ((leaders & leader) == 0) {
+            join(leader);
+        }
     }
 
-    private void begin(long gapMicros) {
-        long last = gapMicros < 2 * intervalMicros() ? leaders : 0;
+    private void begin() {
+        long lateMicros = clock.since(nextDueAt());
+        isBehind = lateMicros < 0;
+        // A late turn must not shift the waves that follow, since the other leaders were not late.
+        boolean keepsTime = !isBehind && Long.bitCount(leaders) >= BUSY_LEADERS && lateMicros < intervalMicros() * 2 / 3;
+        long newDueAt = keepsTime ? nextDueAt() : clock.now();
+        lastGapMicros = newDueAt - dueAt;
+        dueAt = newDueAt;
+        beganAt = clock.now();
+        correctionMicros = 0;
+        spreadMicros -= spreadMicros / 8;
+
+        long last = lastGapMicros < 2 * intervalMicros() ? leaders : 0;
         expected = Long.bitCount(last) >= BUSY_LEADERS ? last | previousLeaders : last & previousLeaders;
         previousLeaders = last;
         leaders = 0;
-        beganAt = clock.now();
-        lastGapMicros = gapMicros;
-        spreadMicros -= spreadMicros / 8;
+    }
+
+    private void join(long leader) {
+        leaders |= leader;
+        expected &= ~leader;
+        if (clock.since(beganAt) < windowMicros()) {
+            spreadMicros = Math.max(spreadMicros, clock.since(beganAt) * 3 / 2);
+        }
+        if (Long.bitCount(leaders & ~self) == BUSY_LEADERS) {
+            // All nodes get this far at about the same moment, so it takes longest for the one that began first.
+            long offset = Math.min(clock.since(dueAt), intervalMicros() / 2) - intervalMicros() / TRIP_DIVISOR;
+            correctionMicros = offset / CORRECTION_DIVISOR;
+        }
     }
 
     private long windowMicros() {
         return intervalMicros() / WINDOW_DIVISOR;
     }
 
+    private long nextDueAt() {
+        return dueAt + intervalMicros() + correctionMicros;
+    }
+
     /** The earliest time at which this node may propose. */
     public long nextProposalAt() {
-        return mayJoin() ? clock.now() : Math.max(clock.now(), beganAt + intervalMicros());
+        return mayJoin() ? clock.now() : Math.max(clock.now(), nextDueAt());
     }
 
     private boolean mayJoin() {
-        return (leaders & self) == 0 && clock.since(beganAt) < windowMicros();
+        return (leaders & self) == 0
+                && clock.since(beganAt) < windowMicros();
     }
 
     /** Until then more of this wave's proposals are likely to come. This node's own would have been made already. */
@@ -102,8 +144,8 @@ public final class Waves {
 
     /** Peers with a shorter interval begin the waves, so their pace counts. */
     private long relaysLeaveAt() {
-        long gapMicros = Math.min(intervalMicros(), lastGapMicros);
-        return beganAt + gapMicros - gapMicros / LEAD_DIVISOR;
+        long gapMicros = isBehind ? lastGapMicros : nextDueAt() - dueAt;
+        return dueAt + gapMicros - Math.clamp(spreadMicros, gapMicros / LEAD_DIVISOR, gapMicros / WINDOW_DIVISOR);
     }
 
     public void onRelayed() {
@@ -115,7 +157,7 @@ public final class Waves {
         if (Long.bitCount(previousLeaders) < BUSY_LEADERS || mayJoin()) {
             return Long.MAX_VALUE;
         }
-        long nextAt = clock.now() < relaysLeaveAt() ? relaysLeaveAt() : beganAt + intervalMicros();
+        long nextAt = clock.now() < relaysLeaveAt() ? relaysLeaveAt() : nextDueAt();
         return clock.now() < nextAt ? nextAt : Long.MAX_VALUE;
     }
 }
