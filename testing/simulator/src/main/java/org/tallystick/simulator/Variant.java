@@ -24,5 +24,8 @@ public enum Variant {
     SECRETS,
 
     /** Topics gain partitions during the storm, also in other groups, and subscribers must find those by themselves. */
-    GROWTH
+    GROWTH,
+
+    /** With {@link RandomColdHistory}, most members move history to object stores within seconds, and those fail too. */
+    COLD
 }

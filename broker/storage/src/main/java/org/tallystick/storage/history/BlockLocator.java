@@ -1,28 +1,40 @@
 package org.tallystick.storage.history;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.state.LogBounds;
 import org.tallystick.storage.state.StoreState;
 
-/** Finds a readable block for a height, in the journal or the archive, and keeps the list of those that have none. */
+/** Finds a readable block for a height, in the journal, the archive or cold history, and keeps the list of those that have none. */
 public final class BlockLocator {
     private static final int MAX_KNOWN_DAMAGE = 1 << 16;
     private static final int MAX_COPIES = 8;
 
     final StoreState storeState;
     final Archive archive;
+    volatile @Nullable ColdTier cold;
+
+    /** Heights that were not on the disk when last looked for. The index is slow to say so, since it steps over each deleted entry. */
+    final Map<Integer, HeightSet> knownCold = new ConcurrentHashMap<>();
+
+    private record ColdLookUp<T>(
+            Optional<T> found, @Nullable IOException outage) {}
 
     /** From the height after which to fetch, to the last height known to be affected. */
     final NavigableMap<Height, Long> damage = new ConcurrentSkipListMap<>(
@@ -33,22 +45,22 @@ public final class BlockLocator {
         private static final long serialVersionUID = 1;
     }
 
-    interface Use<T> {
-        T apply(Block block) throws IOException;
-    }
-
     public BlockLocator(StoreState storeState, Archive archive) {
         this.storeState = storeState;
         this.archive = archive;
     }
 
     /** Uses a block that holds the height. If there is none that works, notes the damage and throws it. */
-    <T> T use(int partition, long height, Use<T> use) throws TrimmedException {
+    <T> T use(int partition, long height, BlockUse<T> use) throws TrimmedException {
         return use(partition, height, use, false);
     }
 
     /** @param followsGoodData true if the height before is known to be readable, so that a repair can start right here */
-    <T> T use(int partition, long height, Use<T> use, boolean followsGoodData) throws TrimmedException {
+    <T> T use(int partition, long height, BlockUse<T> use, boolean followsGoodData) throws TrimmedException {
+        ColdLookUp<T> inCold = isKnownToBeCold(partition, height) ? lookInCold(partition, height, use) : null;
+        if (inCold != null && inCold.found.isPresent()) {
+            return inCold.found.get();
+        }
         Exception problem = null;
         Block failed = null;
         // The second round looks afresh, which also covers a block that was moved during the first.
@@ -65,6 +77,18 @@ public final class BlockLocator {
             } catch (IOException e) {
                 problem = e;
             }
+        }
+        inCold = inCold != null ? inCold : lookInCold(partition, height, use);
+        if (inCold.found.isPresent()) {
+            knownCold
+                    .computeIfAbsent(partition, _ -> new HeightSet())
+                    .add(height - 1, nextOnDisk(partition, height - 1) - 1);
+            return inCold.found.get();
+        } else if (inCold.outage != null && (failed == null || problem instanceof NoSuchFileException)) {
+            // After a crash the index may still name a file that has gone.
+            throw unreachable(partition, height, inCold.outage);
+        } else if (cold != null && problem == null) {
+            problem = new IOException("neither the disk nor cold history has a good copy");
         }
         long start = storeState.startHeight(partition);
         if (height <= start) {
@@ -84,9 +108,16 @@ public final class BlockLocator {
      * point it takes the peer's LogStart, which comes if we ask from below.
      */
     private long beforeHole(int partition, long start, long height) {
+        ColdTier tier = coldFor(partition);
+        long knownEnd;
+        try {
+            knownEnd = tier == null ? start : tier.lastEndBetween(partition, start, height);
+        } catch (IOException e) {
+            throw unreachable(partition, height, e);
+        }
         long end;
         try {
-            end = archive.lastEndBetween(partition, start, height);
+            end = archive.lastEndBetween(partition, knownEnd, height);
         } catch (IOException e) {
             end = height - 1;
         }
@@ -107,6 +138,67 @@ public final class BlockLocator {
                     copies));
         }
         return blocks;
+    }
+
+    private @Nullable ColdTier coldFor(int partition) {
+        return partition == Catalog.GOVERNANCE_PARTITION ? null : cold;
+    }
+
+    boolean isKnownToBeCold(int partition, long height) {
+        HeightSet known = knownCold.get(partition);
+        return known != null && known.endOfRunAfter(height - 1) >= height;
+    }
+
+    private <T> ColdLookUp<T> lookInCold(int partition, long height, BlockUse<T> use) {
+        ColdTier tier = coldFor(partition);
+        try {
+            return new ColdLookUp<>(
+                    tier == null || height <= storeState.startHeight(partition)
+                            ? Optional.empty()
+                            : tier.use(partition, height, use),
+                    null);
+        } catch (IOException e) {
+            return new ColdLookUp<>(Optional.empty(), e);
+        }
+    }
+
+    /** An outage is no loss, and is not put on the list. To fetch all that readers ask for meanwhile would fill the disk. */
+    private static DamagedHistoryException unreachable(int partition, long height, IOException outage) {
+        return new DamagedHistoryException(
+                "Partition " + partition + ": the batch at height " + height
+                        + " is not on the disk, and cold history cannot be read (" + outage.getMessage()
+                        + "). Subscribers can read it from other members.",
+                outage);
+    }
+
+    /** True if a height that is not on the disk may well be in cold history. */
+    boolean goesCold(int partition) {
+        ColdTier tier = coldFor(partition);
+        return tier != null && tier.takes(storeState.retention(partition));
+    }
+
+    /** See {@link LocalLog#nextOnDisk}. */
+    long nextOnDisk(int partition, long afterHeight) {
+        LogBounds bounds = storeState.bounds(partition);
+        long from = Math.max(afterHeight, bounds.start().height()) + 1;
+        try {
+            if (!bounds.holds(from) || archive.firstHeightFrom(partition, from) == from) {
+                return from;
+            }
+            long recent = bounds.head().height() + 1;
+            for (long low = from; low < recent; ) {
+                long middle = low == from ? from : (low + recent) >>> 1;
+                boolean isRecent =
+                        storeState.recentBlockHolding(partition, middle).isPresent();
+                recent = isRecent ? middle : recent;
+                low = isRecent ? low : middle + 1;
+            }
+            // The archive is asked again, since blocks may have moved there meanwhile.
+            return Math.min(recent, archive.firstHeightFrom(partition, from));
+        } catch (IOException e) {
+            // Reading that height reports it.
+            return from;
+        }
     }
 
     /** The state just after a height, which is the trim point's or above, and below the head. */

@@ -189,6 +189,8 @@ final class SyncedState {
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof.phase(), proof.leaf());
             case JournalRecord.View view -> partition(view.partition()).view = view.view();
             case JournalRecord.Counter(long value) -> counter = value;
+            case JournalRecord.WitnessedUnchecked(var progress) ->
+                witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Released release -> released.add(release.batchHash());
@@ -197,7 +199,7 @@ final class SyncedState {
                 isHalted = status.isHalted();
             }
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
-            case JournalRecord.Starts _, JournalRecord.Skipped _ -> {}
+            case JournalRecord.Starts _, JournalRecord.Skipped _, JournalRecord.Resumed _ -> {}
         }
     }
 

@@ -1,0 +1,164 @@
+package org.tallystick.cold.objects;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** A bucket of an S3-compatible server. All settings are explicit, so the library looks for none, and asks no other address. */
+public final class S3Objects implements ObjectStore {
+    private static final Duration CONNECTING = Duration.ofSeconds(5);
+    private static final Duration SILENCE = Duration.ofSeconds(15);
+    private static final Duration WHOLE_CALL = Duration.ofMinutes(2);
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    public record Settings(URI endpoint, String region, String bucket, String accessKey, String secretKey) {
+        public Settings {
+            if (!String.valueOf(endpoint.getScheme()).matches("https?")
+                    || endpoint.getHost() == null
+                    || endpoint.getUserInfo() != null) {
+                throw new IllegalArgumentException(
+                        "the endpoint of cold history must be an address such as https://s3.example.org");
+            }
+            if (Stream.of(region, bucket, accessKey, secretKey).anyMatch(String::isBlank)) {
+                throw new IllegalArgumentException(
+                        "cold history needs a region, a bucket, an access key and a secret key, and none has a default");
+            }
+        }
+
+        /** Without the keys. */
+        @Override
+        public String toString() {
+            return "bucket " + bucket + " at " + endpoint;
+        }
+    }
+
+    private interface Call<T> {
+        T make() throws IOException;
+    }
+
+    private final Settings settings;
+    private final S3Client client;
+
+    public S3Objects(Settings settings) {
+        this.settings = settings;
+        client = clientFor(settings);
+    }
+
+    private static S3Client clientFor(Settings settings) {
+        return S3Client.builder()
+                .endpointOverride(settings.endpoint)
+                .region(Region.of(settings.region))
+                .credentialsProvider(StaticCredentialsProvider.create(
+                        AwsBasicCredentials.create(settings.accessKey, settings.secretKey)))
+                // The mode "auto", which the environment could choose, asks a metadata address.
+                .defaultsMode(DefaultsMode.STANDARD)
+                .overrideConfiguration(
+                        all -> all.defaultProfileFile(ProfileFile.aggregator().build())
+                                .apiCallTimeout(WHOLE_CALL)
+                                .retryStrategy(retries -> retries.maxAttempts(2)))
+                // Some servers refuse the library's own checksums. Every object is read back anyway.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                        .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false))
+                        .connectionTimeout(CONNECTING)
+                        .socketTimeout(SILENCE))
+                .build();
+    }
+
+    /** For tests and benchmarks. A node never makes its bucket, so that a wrong name is an error and not an empty store. */
+    public void createBucket() throws IOException {
+        var _ = call(() -> client.createBucket(request -> request.bucket(settings.bucket)));
+    }
+
+    @Override
+    public void put(String key, byte[] bytes) throws IOException {
+        var _ = call(() -> client.putObject(
+                request -> request.bucket(settings.bucket).key(key),
+                RequestBody.fromContentProvider(
+                        () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream")));
+    }
+
+    @Override
+    public Optional<byte[]> get(String key, int from, int length) throws IOException {
+        return call(() -> {
+            String range = "bytes=" + from + "-" + (from + (long) length - 1);
+            try (var in = client.getObject(
+                    request -> request.bucket(settings.bucket).key(key).range(range))) {
+                Long stated = in.response().contentLength();
+                if (stated == null || stated < 0 || stated > length) {
+                    in.abort();
+                    throw new IOException("The " + settings + " does not serve parts of objects");
+                }
+                return Optional.of(ObjectBytes.read(in, stated.intValue()));
+            } catch (NoSuchKeyException none) {
+                return Optional.empty();
+            } catch (S3Exception e) {
+                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return Optional.of(new byte[0]);
+                }
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public List<String> list(String folder, String after, int limit) throws IOException {
+        // A page may be shorter than was asked for, even if more follow.
+        return call(() -> client
+                .listObjectsV2Paginator(request -> request.bucket(settings.bucket)
+                        .prefix(folder)
+                        .delimiter("/")
+                        .startAfter(after)
+                        .maxKeys(limit))
+                .contents()
+                .stream()
+                .map(S3Object::key)
+                .limit(limit)
+                .toList());
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+        var _ = call(() ->
+                client.deleteObject(request -> request.bucket(settings.bucket).key(key)));
+    }
+
+    private <T> T call(Call<T> call) throws IOException {
+        try {
+            return call.make();
+        } catch (SdkException | UncheckedIOException e) {
+            throw new IOException("The " + settings + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    @Override
+    public String toString() {
+        return settings.toString();
+    }
+}
