@@ -231,6 +231,12 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     }
 
     @Override
+    public int reusedBufferBytes() {
+        ConnectionHandler handler = connection.handler();
+        return handler == null ? 0 : handler.reusedBufferBytes();
+    }
+
+    @Override
     public boolean accept(ByteBuffer payload) throws TransportException {
         return deliver(payload, false);
     }

@@ -15,6 +15,11 @@ public interface ConnectionHandler {
         onFrame(connection, payload);
     }
 
+    /** Frames of up to this size that arrive in parts are put together in one buffer, which the connection keeps. None of them is owned. */
+    default int reusedBufferBytes() {
+        return 0;
+    }
+
     /** At least 8 KiB more of a frame have arrived, but not its end. {@link #onFramesRead} follows. */
     default void onPartOfFrame(Connection connection) {}
 

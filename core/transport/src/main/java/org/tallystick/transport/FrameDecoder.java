@@ -30,12 +30,18 @@ final class FrameDecoder {
         default boolean acceptOwned(ByteBuffer payload) throws TransportException {
             return accept(payload);
         }
+
+        /** See {@link ConnectionHandler#reusedBufferBytes}. */
+        default int reusedBufferBytes() {
+            return 0;
+        }
     }
 
     private final AtomicLong budgetBytes;
     private int lengthBytesRead;
     private int length;
     private byte[] partial = NOTHING;
+    private byte[] reused = NOTHING;
     private int filled;
     private int reported;
 
@@ -47,8 +53,8 @@ final class FrameDecoder {
     void decode(ByteBuffer in, Sink sink) throws TransportException {
         while (readLength(in, sink)) {
             ByteBuffer payload;
-            boolean isWhole = filled == 0 && in.remaining() >= length;
-            if (isWhole) {
+            boolean isOwned = false;
+            if (filled == 0 && in.remaining() >= length) {
                 payload = in.slice(in.position(), length);
                 in.position(in.position() + length);
             } else {
@@ -57,9 +63,11 @@ final class FrameDecoder {
                     return;
                 }
                 payload = ByteBuffer.wrap(partial, 0, length);
+                isOwned = partial.length > sink.reusedBufferBytes();
+                reused = isOwned ? reused : partial;
             }
             reset();
-            if (!(isWhole ? sink.accept(payload) : sink.acceptOwned(payload))) {
+            if (!(isOwned ? sink.acceptOwned(payload) : sink.accept(payload))) {
                 return;
             }
         }
@@ -113,13 +121,14 @@ final class FrameDecoder {
     private void collect(ByteBuffer in) throws TransportException {
         int count = Math.min(in.remaining(), length - filled);
         if (filled + count > partial.length) {
-            int capacity = Math.min(length, 4 * (filled + count));
+            boolean fitsReused = length <= reused.length;
+            int capacity = fitsReused ? reused.length : Math.min(length, 4 * (filled + count));
             long extra = charge(capacity) - charge(partial.length);
             if (extra > 0 && budgetBytes.addAndGet(-extra) < 0) {
                 budgetBytes.addAndGet(extra);
                 throw new TransportException(Reason.OVERLOADED, "too many large frames are arriving at once");
             }
-            partial = Arrays.copyOf(partial, capacity);
+            partial = fitsReused ? reused : Arrays.copyOf(partial, capacity);
         }
         in.get(partial, filled, count);
         filled += count;
