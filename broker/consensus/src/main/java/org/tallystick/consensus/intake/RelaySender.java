@@ -64,9 +64,7 @@ public final class RelaySender {
         if (env.now() < dueAt) {
             return dueAt;
         }
-        // Each home begins with another leader, so that none gets all its relays last.
-        for (int step = 1; step < env.seat().size(); step++) {
-            int member = (env.self() + step) % env.seat().size();
+        for (int member = 0; member < env.seat().size(); member++) {
             sendAll(member, waiting.get(2 * member), false);
             sendAll(member, waiting.get(2 * member + 1), true);
         }

@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,8 +61,7 @@ public final class OutboundPeers implements PeerSender {
             // Each link keeps to the lane's own bound, beside which it may have a survey.
             var limits = new LinkLimits(
                     0, maxQueuedBytes(lane), maxQueuedBytes(lane) + Limits.MAX_FRAME_BYTES, HANDSHAKE_TIMEOUT);
-            // Were all leaders to serve their peers in one order, the last peer would get a whole wave at once, and late.
-            var links = new TreeMap<Integer, OutboundLink>(Comparator.comparingInt(member -> Math.floorMod(member - seat.member(), seat.size())));
+            var links = new TreeMap<Integer, OutboundLink>();
             for (int member = 0; member < seat.size(); member++) {
                 if (member != seat.member()) {
                     var peer = new RemoteIdentity.Node(seat.groupId(), member);
