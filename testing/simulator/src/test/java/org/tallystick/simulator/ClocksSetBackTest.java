@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.knownbugs.KnownBug;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.machine.SimulatedClock;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.SimulatedMembers;
 
 /** P8 assumes nothing of the clocks before they came to agree. But a chain's time never falls, and publisher IDs expire by it. */
@@ -74,6 +76,39 @@ class ClocksSetBackTest extends SevenMemberStory {
         assertThat(sender.failures).isEmpty();
         assertThat(sender.receipts.values().stream().map(Receipt::publisher).distinct())
                 .hasSizeGreaterThan(2);
+    }
+
+    /** Each such partition refuses the ID twice before it has a new one. That must not add up in a backlog. */
+    @Test
+    void aBacklogForManyPartitionsThatAreAheadDoesNotWaitForEachInTurn() {
+        Topic wide = topicOf("wide", 60);
+        var sender = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT);
+        sender.send(wide, 0, "before").await();
+        exchange.machines().forEach(machine -> machine.clock().setDateError(DAY.toMillis()));
+        var named = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withId(1, 0));
+        for (int index = 0; index < wide.partitionCount(); index++) {
+            named.send(wide, index, "ahead " + index);
+        }
+        named.await();
+        exchange.machines().forEach(machine -> machine.clock().setDateError(0));
+        exchange.machines().forEach(SimulatedMachine::cutPower);
+        for (int index = 0; index < 30; index++) {
+            sender.send(wide, index, "during " + index);
+            exchange.runFor(SECOND / 3);
+        }
+        Runnable heal = exchange.network().block((_, _, message) -> message instanceof Proposal);
+        exchange.machines().forEach(SimulatedMachine::start);
+        for (int index = 30; index < 60; index++) {
+            sender.send(wide, index, "after " + index);
+            exchange.runFor(SECOND / 10);
+        }
+        heal.run();
+        long healedAt = nowMicros();
+
+        sender.await();
+
+        assertThat(sender.failures).isEmpty();
+        assertThat(nowMicros() - healedAt).isLessThan(20 * SECOND);
     }
 
     /** P4: the chain has refused it, and does so for ever. */

@@ -18,6 +18,7 @@ import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Introduction;
 import org.tallystick.consensus.message.LaneProbe;
 import org.tallystick.consensus.message.LeaderVote;
 import org.tallystick.consensus.message.LockChain;
@@ -50,6 +51,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
@@ -174,7 +176,7 @@ public final class Inspector {
             }
             case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
             case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
-            case StandingQuery _, StandingReply _ -> {}
+            case StandingQuery _, StandingReply _, Introduction _ -> {}
             case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
         }
         return result;
@@ -191,6 +193,15 @@ public final class Inspector {
 
     public long credentialChecks() {
         return apps.credentialChecks();
+    }
+
+    public boolean remembers(Credential credential) {
+        return apps.remembers(credential);
+    }
+
+    /** Does the public-key work that the app's first slice would otherwise wait for. No verdict depends on it. */
+    public void prepareFor(Credential credential) {
+        var _ = apps.find(credential);
     }
 
     /** For how many members it takes no app's tag in place of the signature. */

@@ -1,6 +1,7 @@
 package org.tallystick.node.console;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -49,6 +50,7 @@ public final class TrafficHistory {
     public void start(Worker timer, MeterRegistry meters) {
         FunctionCounter.builder("messages.certified", this, history -> history.records)
                 .register(meters);
+        Gauge.builder("messages.recent-rate", this, TrafficHistory::recentRate).register(meters);
         timer.every(Duration.ofSeconds(1), this::endSecond);
     }
 
@@ -62,6 +64,16 @@ public final class TrafficHistory {
         synchronized (this) {
             agesMillis[ages++ % MAX_AGES_PER_SECOND] = ageMillis;
         }
+    }
+
+    /** The median, so that catching up does not pass for load. */
+    private synchronized double recentRate() {
+        return seconds.stream()
+                .mapToDouble(Second::messages)
+                .sorted()
+                .skip(seconds.size() / 2)
+                .findFirst()
+                .orElse(0);
     }
 
     synchronized List<Second> since(long millis) {
