@@ -196,7 +196,7 @@ public final class Replica {
         waves = new Waves(clock, seat.member(), sendInterval::micros);
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
-        flushes = new FlushTimer(clock, core, disk, strain, waves);
+        flushes = new FlushTimer(env, core, disk, strain, waves);
         var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);

@@ -130,6 +130,16 @@ public final class Store implements Journal, History, AutoCloseable {
         }
     }
 
+    /** Does part of the next append's work now, on the guess that it will begin with these records. Nothing is stored before that append. */
+    public synchronized void writeAhead(List<JournalRecord> records) {
+        if (!isClosed) {
+            var _ = writeFailure.guard(() -> {
+                storeState.writeAhead(records);
+                return true;
+            });
+        }
+    }
+
     private synchronized void append(List<JournalRecord> records) {
         if (isClosed) {
             throw new StorageException("The store in " + disk.describe("") + " is closed");

@@ -22,7 +22,7 @@ class CrashTest {
         for (int step = 0; ; step++) {
             var testStore = eitherKind(seed + step);
             testStore.testPower.cutAfter(step);
-            int synced = runUntilCut(testStore, script, 0);
+            int synced = runUntilCut(testStore, script, 0, false);
             if (synced == script.size()) {
                 break;
             }
@@ -52,6 +52,11 @@ class CrashTest {
     @Property(tries = 150, shrinking = ShrinkingMode.OFF)
     void votesThatNameAnEarlierFramesBundleSurviveCrashesAndArchivePasses(@ForAll long seed) {
         crashAgainAndAgain(seed, JournalScript.withBundles(seed, 80));
+    }
+
+    @Property(tries = 200, shrinking = ShrinkingMode.OFF)
+    void whatIsWrittenAheadCountsOnlyOnceItIsAppended(@ForAll long seed) {
+        crashAgainAndAgain(seed, JournalScript.withBundles(seed, 80), true);
     }
 
     @Property(tries = 20, shrinking = ShrinkingMode.OFF)
@@ -89,11 +94,15 @@ class CrashTest {
     }
 
     private static void crashAgainAndAgain(long seed, List<List<JournalRecord>> script) {
+        crashAgainAndAgain(seed, script, false);
+    }
+
+    private static void crashAgainAndAgain(long seed, List<List<JournalRecord>> script, boolean writesAhead) {
         var testStore = eitherKind(seed);
         int synced = 0;
         while (synced < script.size()) {
             testStore.testPower.cutAfter(testStore.random.nextInt(testStore.random.nextBoolean() ? 12 : 60));
-            synced = runUntilCut(testStore, script, synced);
+            synced = runUntilCut(testStore, script, synced, writesAhead);
             testStore.testPower.restore();
             // Otherwise only the process was killed, and its unsynced writes wait for a later power cut.
             if (testStore.random.nextInt(4) > 0) {
@@ -153,12 +162,15 @@ class CrashTest {
     }
 
     /** Starts and goes on with the script. Returns how many appends the replica could now have acted on. */
-    private static int runUntilCut(TestStore testStore, List<List<JournalRecord>> script, int syncedBefore) {
+    private static int runUntilCut(TestStore testStore, List<List<JournalRecord>> script, int syncedBefore, boolean writesAhead) {
         int synced = syncedBefore;
         try {
             Store store = testStore.start();
             synced = assertIsPrefix(store.recovered(), script, synced);
             while (synced < script.size()) {
+                if (writesAhead) {
+                    guessTheNextAppend(testStore, store, script, synced);
+                }
                 store.appendAndSync(script.get(synced));
                 synced++;
                 if (testStore.random.nextBoolean()) {
@@ -169,6 +181,19 @@ class CrashTest {
             return synced;
         } catch (TestPower.Cut cut) {
             return synced;
+        }
+    }
+
+    /** Some guesses are wrong, and an archive pass or a new segment may come between a guess and its append. */
+    private static void guessTheNextAppend(TestStore testStore, Store store, List<List<JournalRecord>> script, int next) {
+        var random = testStore.random;
+        for (int count = 0; random.nextInt(4) > 0; ) {
+            List<JournalRecord> guess = script.get(random.nextInt(6) == 0 ? random.nextInt(script.size()) : next);
+            count = random.nextInt(Math.min(count, guess.size()), guess.size() + 1);
+            store.writeAhead(guess.subList(0, count));
+            if (random.nextInt(4) == 0) {
+                testStore.runBackground();
+            }
         }
     }
 

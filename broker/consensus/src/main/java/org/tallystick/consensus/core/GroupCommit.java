@@ -181,6 +181,12 @@ public final class GroupCommit {
         flushingBytes = 0;
     }
 
+    /** What the next flush will begin with. */
+    public List<JournalRecord> recordsSoFar() {
+        endRun();
+        return List.copyOf(records);
+    }
+
     Flush take(long wallMillis, int recovery) {
         endRun();
         if (hasNews()) {

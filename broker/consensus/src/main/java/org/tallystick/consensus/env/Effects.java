@@ -44,6 +44,9 @@ public interface Effects {
     /** Has the {@link EnvelopeSigner} sync and sign this, then calls {@code Replica.onFlushed}. Only one flush is under way at a time. */
     void flush(Flush flush);
 
+    /** The next flush will begin with these records, so the disk may start on them. May be dropped. */
+    default void writeAhead(List<JournalRecord> records) {}
+
     /** Answers a peer with {@code HistoryServer.answer}, away from the replica's thread. May be dropped. */
     void serveHistory(int member, HistoryQuery query);
 

@@ -3,7 +3,10 @@ package org.tallystick.consensus.health;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.GroupCommit;
 import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.rate.TokenBucket;
 
@@ -23,7 +26,11 @@ public final class FlushTimer {
     /** Votes wait this part of an interval for those on the other bundles of their wave. */
     private static final int HOLD_DIVISOR = 8;
 
+    /** While votes wait, batches go to the disk's thread so many bytes at a time. Fewer would not be worth waking it for. */
+    private static final int WRITE_AHEAD_BYTES = 128 * Limits.KIB;
+
     private final Clock clock;
+    private final Effects effects;
     private final Core core;
     private final DiskState disk;
     private final Strain strain;
@@ -35,10 +42,12 @@ public final class FlushTimer {
     /** The leaders whose bundles got a PREPARE or a COMMIT in the last envelope, and so will soon get another vote. */
     private long underWay;
 
+    private long writtenAheadBytes;
     private long flushedAt = Clock.NEVER;
 
-    public FlushTimer(Clock clock, Core core, DiskState disk, Strain strain, Waves waves) {
-        this.clock = clock;
+    public FlushTimer(Environment env, Core core, DiskState disk, Strain strain, Waves waves) {
+        clock = env.clock();
+        effects = env.effects();
         this.core = core;
         this.disk = disk;
         this.strain = strain;
@@ -70,6 +79,7 @@ public final class FlushTimer {
             long unfinished = prepared | next.proposersVotedFor(Phase.COMMIT);
             long dueAt = statementsDueAt(prepared != 0, unfinished | next.proposersVotedFor(Phase.ATTEST));
             if (clock.now() < dueAt) {
+                writeAhead(next);
                 return dueAt;
             }
             bucket.spend(clock.now());
@@ -79,8 +89,16 @@ public final class FlushTimer {
         }
         strain.onSyncBegun();
         lingerUntil = Long.MAX_VALUE;
+        writtenAheadBytes = 0;
         core.flush();
         return Long.MAX_VALUE;
+    }
+
+    private void writeAhead(GroupCommit next) {
+        if (next.unsyncedBytes() >= writtenAheadBytes + WRITE_AHEAD_BYTES) {
+            writtenAheadBytes = next.unsyncedBytes();
+            effects.writeAhead(next.recordsSoFar());
+        }
     }
 
     private long statementsDueAt(boolean hasPrepares, long leadersVotedFor) {

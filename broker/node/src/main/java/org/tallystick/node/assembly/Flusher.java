@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.node.stages.Stage;
 import org.tallystick.node.stages.StageTimes;
@@ -58,6 +59,11 @@ public final class Flusher {
             List<Envelope> envelopes = signer.syncAndSign(flush);
             platform.afterAppend(() -> send(envelopes));
         });
+    }
+
+    /** The replica asks for this only in the few milliseconds before a flush, which bounds the queue. */
+    void writeAhead(List<JournalRecord> records) {
+        platform.worker(Platform.Job.FLUSHES).execute(() -> platform.store().writeAhead(records));
     }
 
     /** How long the flush under way has taken so far, or 0. */

@@ -344,6 +344,11 @@ public final class NodeAssembly {
         }
 
         @Override
+        public void writeAhead(List<JournalRecord> records) {
+            flusher.writeAhead(records);
+        }
+
+        @Override
         public void serveHistory(int member, HistoryQuery query) {
             peerReads.answer(member, query);
         }

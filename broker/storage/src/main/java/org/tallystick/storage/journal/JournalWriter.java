@@ -2,9 +2,11 @@ package org.tallystick.storage.journal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Limits;
@@ -47,6 +49,15 @@ public final class JournalWriter {
     /** How much of the present frame has left the buffer. */
     private int writtenBytes;
 
+    /** How much of the buffer the checksum has passed. */
+    private int checkedBytes;
+
+    /** Null while it is still in the buffer. It is written again once the frame's header is known. */
+    private byte @Nullable [] firstBlock;
+
+    /** The records of a frame that has been begun and not finished. */
+    private final List<JournalRecord> packed = new ArrayList<>();
+
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
     public JournalWriter(
             Disk disk, SpareFiles spareFiles, FolderStamp stamp, Sizes sizes, AppNumbers apps, FrameHeader last)
@@ -80,7 +91,19 @@ public final class JournalWriter {
 
     /** No later frame refers to an earlier one, so a restart may begin here. Call it between appends. */
     public void standAlone() {
-        encoder.forgetBundles();
+        encoder.forgetAll();
+        packed.clear();
+    }
+
+    /**
+     * Packs and writes the records with which the next append is likely to begin. If it does not, it writes over them. They have no
+     * header yet, so after a crash they are like the remains of an old frame.
+     */
+    public void writeAhead(List<JournalRecord> records) throws IOException {
+        if (supply.ready().segment() == segment && offset < MAX_SEGMENT_BYTES) {
+            pack(Segments.name(segment), records);
+            writePiece(Segments.name(segment));
+        }
     }
 
     public JournalFrame append(List<JournalRecord> records) throws IOException {
@@ -89,6 +112,7 @@ public final class JournalWriter {
         }
         SegmentSupply.Ready ready = supply.ready();
         if (ready.segment() > segment) {
+            dropUnlessLeadingTo(List.of());
             segment = ready.segment();
             offset = 0;
             fileBytes = ready.fileBytes();
@@ -116,22 +140,10 @@ public final class JournalWriter {
     }
 
     private JournalFrame write(String file, List<JournalRecord> records) throws IOException {
-        buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
-        checksum.reset();
-        writtenBytes = 0;
+        pack(file, records);
+        packed.clear();
+        checksum.update(buffer.array(), checkedBytes, buffer.size() - checkedBytes);
         long position = Segments.position(segment, offset);
-        int checked = buffer.size();
-        byte[] firstBlock = null;
-        for (JournalRecord record : records) {
-            if (buffer.size() >= PIECE_BYTES) {
-                firstBlock = firstBlock == null ? Arrays.copyOf(buffer.array(), sizes.blockBytes()) : firstBlock;
-                checksum.update(buffer.array(), checked, buffer.size() - checked);
-                writeWholeBlocks(file);
-                checked = buffer.size();
-            }
-            encoder.write(buffer, position + writtenBytes, record);
-        }
-        checksum.update(buffer.array(), checked, buffer.size() - checked);
         int end = writtenBytes + buffer.size();
         int frameBytes = end + Math.floorMod(-end, sizes.blockBytes());
         buffer.raw(zeros, 0, frameBytes - end);
@@ -145,6 +157,40 @@ public final class JournalWriter {
         prewriteAfter(frameBytes);
         writeWholeBlocks(file);
         return encoder.finishFrame(header);
+    }
+
+    private void pack(String file, List<JournalRecord> records) throws IOException {
+        dropUnlessLeadingTo(records);
+        if (packed.isEmpty()) {
+            buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
+            checksum.reset();
+            checkedBytes = buffer.size();
+            writtenBytes = 0;
+            firstBlock = null;
+        }
+        for (JournalRecord record : records.subList(packed.size(), records.size())) {
+            if (buffer.size() >= PIECE_BYTES) {
+                writePiece(file);
+            }
+            encoder.write(buffer, Segments.position(segment, offset) + writtenBytes, record);
+            packed.add(record);
+        }
+    }
+
+    /** No record may name the leaves in a frame that was given up. */
+    private void dropUnlessLeadingTo(List<JournalRecord> records) {
+        if (packed.size() > records.size() || !packed.equals(records.subList(0, packed.size()))) {
+            standAlone();
+        }
+    }
+
+    private void writePiece(String file) throws IOException {
+        if (buffer.size() >= sizes.blockBytes()) {
+            firstBlock = firstBlock == null ? Arrays.copyOf(buffer.array(), sizes.blockBytes()) : firstBlock;
+            checksum.update(buffer.array(), checkedBytes, buffer.size() - checkedBytes);
+            writeWholeBlocks(file);
+            checkedBytes = buffer.size();
+        }
     }
 
     /**

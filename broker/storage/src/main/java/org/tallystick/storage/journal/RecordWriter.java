@@ -56,18 +56,23 @@ public final class RecordWriter {
         this.apps = apps;
     }
 
-    /** No later record names an earlier one. */
-    void forgetBundles() {
+    /** No later record names an earlier one. An unfinished frame is given up. */
+    void forgetAll() {
         bundles.clear();
         knownLeaves = 0;
+        beginFrame();
     }
 
     JournalFrame finishFrame(FrameHeader header) {
         JournalFrame finished = frame.build(header);
+        beginFrame();
+        return finished;
+    }
+
+    private void beginFrame() {
         frame = new JournalFrame.Builder();
         signatures.clear();
         lastHeld = null;
-        return finished;
     }
 
     /** @param outPosition where the first byte of {@code out} will lie in the journal */

@@ -119,6 +119,16 @@ public final class StoreState implements TrimState {
         }
     }
 
+    /** See {@link JournalWriter#writeAhead}. */
+    public void writeAhead(List<JournalRecord> records) throws IOException {
+        appending.lock();
+        try {
+            Objects.requireNonNull(writer).writeAhead(records);
+        } finally {
+            appending.unlock();
+        }
+    }
+
     private void add(JournalFrame frame) {
         enqueue(() -> {
             state.apply(frame);
