@@ -162,7 +162,8 @@ class CrashTest {
     }
 
     /** Starts and goes on with the script. Returns how many appends the replica could now have acted on. */
-    private static int runUntilCut(TestStore testStore, List<List<JournalRecord>> script, int syncedBefore, boolean writesAhead) {
+    private static int runUntilCut(
+            TestStore testStore, List<List<JournalRecord>> script, int syncedBefore, boolean writesAhead) {
         int synced = syncedBefore;
         try {
             Store store = testStore.start();
@@ -185,7 +186,8 @@ class CrashTest {
     }
 
     /** Some guesses are wrong, and an archive pass or a new segment may come between a guess and its append. */
-    private static void guessTheNextAppend(TestStore testStore, Store store, List<List<JournalRecord>> script, int next) {
+    private static void guessTheNextAppend(
+            TestStore testStore, Store store, List<List<JournalRecord>> script, int next) {
         var random = testStore.random;
         for (int count = 0; random.nextInt(4) > 0; ) {
             List<JournalRecord> guess = script.get(random.nextInt(6) == 0 ? random.nextInt(script.size()) : next);

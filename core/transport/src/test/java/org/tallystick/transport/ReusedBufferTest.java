@@ -47,7 +47,8 @@ class ReusedBufferTest implements FrameDecoder.Sink {
     private ByteBuffer receiveInParts(int length) throws TransportException {
         byte[] payload = new byte[length];
         random.nextBytes(payload);
-        byte[] frame = ByteBuffer.allocate(4 + length).putInt(length).put(payload).array();
+        byte[] frame =
+                ByteBuffer.allocate(4 + length).putInt(length).put(payload).array();
         for (int at = 0; at < frame.length; at += 1_400) {
             decoder.decode(ByteBuffer.wrap(frame, at, Math.min(1_400, frame.length - at)), this);
         }

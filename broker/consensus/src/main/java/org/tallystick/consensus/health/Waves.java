@@ -85,7 +85,8 @@ public final class Waves {
         long lateMicros = clock.since(nextDueAt());
         isBehind = lateMicros < 0;
         // A late turn must not shift the waves that follow, since the other leaders were not late.
-        boolean keepsTime = !isBehind && Long.bitCount(leaders) >= BUSY_LEADERS && lateMicros < intervalMicros() * 2 / 3;
+        boolean keepsTime =
+                !isBehind && Long.bitCount(leaders) >= BUSY_LEADERS && lateMicros < intervalMicros() * 2 / 3;
         long newDueAt = keepsTime ? nextDueAt() : clock.now();
         lastGapMicros = newDueAt - dueAt;
         dueAt = newDueAt;
@@ -126,8 +127,7 @@ public final class Waves {
     }
 
     private boolean mayJoin() {
-        return (leaders & self) == 0
-                && clock.since(beganAt) < windowMicros();
+        return (leaders & self) == 0 && clock.since(beganAt) < windowMicros();
     }
 
     /** Until then more of this wave's proposals are likely to come. This node's own would have been made already. */
