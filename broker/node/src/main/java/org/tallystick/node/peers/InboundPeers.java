@@ -185,7 +185,7 @@ public final class InboundPeers implements Acceptor {
                 decode(from, member, lane, payload);
             }
 
-            /** Under load nearly every proposal arrives in parts, and fresh memory for each would hasten the collector. */
+            // Large proposals arrive in parts, and fresh memory for each would hasten the collector.
             @Override
             public int reusedBufferBytes() {
                 return lane == Lane.PROPOSALS ? 2 * Limits.MIB : 0;
