@@ -28,6 +28,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.governance.Topic;
@@ -141,6 +142,25 @@ class TopicGrowthTest {
                 assertThat(read(old, 2)).containsExactlyInAnyOrder("while away", "while reading");
                 assertThat(read(fresh, 1)).containsExactly("while reading");
             }
+        }
+    }
+
+    @Test
+    void aSubscriberThatLeftTheTopicAndSoughtOnePartitionGetsNoAddedOne() {
+        var first = new TopicPartition("narrowed", 0);
+        try (TallyClient client = connect();
+                Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT);
+                Subscriber subscriber = client.newSubscriber()) {
+            client.createTopic("narrowed", 1).join();
+            subscriber.subscribe("narrowed", Start.beginning()).join();
+            subscriber.unsubscribe(first);
+            subscriber.seek(first, Start.beginning()).join();
+
+            client.growTopic("narrowed", 2).join();
+            publisher.send(text("narrowed", "added").withPartition(1)).join();
+            publisher.send(text("narrowed", "sought").withPartition(0)).join();
+
+            assertThat(read(subscriber, 1)).containsExactly("sought");
         }
     }
 

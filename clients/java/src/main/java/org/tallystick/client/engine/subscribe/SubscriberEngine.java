@@ -185,10 +185,15 @@ public final class SubscriberEngine {
         for (int index = 0; index < latest.partitionCount(); index++) {
             if (before.topic.indexOf(latest.partitionId(index)) < 0 && !isSought(latest, index)) {
                 open(
-                        latest,
-                        index,
-                        before.startOf.apply(new TopicPartition(latest.name(), index)),
-                        RecoveryCheck::start);
+                                latest,
+                                index,
+                                before.startOf.apply(new TopicPartition(latest.name(), index)),
+                                RecoveryCheck::start)
+                        .whenComplete((done, error) -> {
+                            if (error instanceof ClientException diverged) {
+                                scheduler.later(() -> handler.onError(diverged));
+                            }
+                        });
             }
         }
     }
@@ -217,7 +222,9 @@ public final class SubscriberEngine {
                     index,
                     grown -> {
                         awaitingPartition.remove(partition);
-                        open(grown, index, start, RecoveryCheck::start).thenRun(() -> fixed.complete(null));
+                        open(grown, index, start, RecoveryCheck::start)
+                                .handle((done, error) ->
+                                        error == null ? fixed.complete(null) : fixed.completeExceptionally(error));
                     },
                     error -> {
                         awaitingPartition.remove(partition);
@@ -288,6 +295,7 @@ public final class SubscriberEngine {
                 });
     }
 
+    /** It fails only for a position that cannot be in that partition. */
     private CompletableFuture<Void> open(
             TopicLayout topic, int index, Start start, BiConsumer<RecoveryCheck, Assignment> begin) {
         var name = new TopicPartition(topic.name(), index);
@@ -298,7 +306,12 @@ public final class SubscriberEngine {
         Fetcher fetcher = fetchersByGroup.computeIfAbsent(
                 topic.groupOf(index),
                 group -> new Fetcher(scheduler, trusted, routes.takeForReading(group), forks, this));
-        var cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
+        Cursor cursor;
+        try {
+            cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
+        } catch (ClientException diverged) {
+            return CompletableFuture.failedFuture(diverged);
+        }
         var assignment = new Assignment(topic, cursor, fetcher, start);
         assignments.put(name, assignment);
         if (previous != null
@@ -468,9 +481,17 @@ public final class SubscriberEngine {
     public void unsubscribe(TopicPartition partition) {
         List<Consumer<TopicLayout>> earlier = awaitingTopic.get(partition.topic());
         if (earlier != null) {
-            earlier.add(topic -> retire(partition));
+            earlier.add(topic -> leave(partition));
         }
+        leave(partition);
+    }
+
+    private void leave(TopicPartition partition) {
         retire(partition);
+        if (!isReading(partition.topic())) {
+            followed.remove(partition.topic());
+            subscribing.remove(partition.topic());
+        }
     }
 
     private void retire(TopicPartition name) {

@@ -10,6 +10,7 @@ import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
@@ -244,6 +245,24 @@ class SubscribingTest {
             subscriber.resume(FIRST);
             assertThat(subscriber.starts()).extracting(Position::nextOffset).containsExactly(0L);
         }
+    }
+
+    @Test
+    void aPositionOfAnotherPartitionIdFailsItsSeekAndNoOther() {
+        subscriber.seek(FIRST, Start.beginning());
+        exchange.runUntil(() -> !app.messages.isEmpty());
+        Position misplaced =
+                Position.after(SECOND, app.messages.get(0).positionAfter().batch());
+        App reader = exchange.app();
+        SubscriberEngine both = reader.subscriber();
+
+        CompletableFuture<Void> sought = both.seek(SECOND, misplaced);
+        both.seek(FIRST, Start.beginning());
+        exchange.runFor(100);
+
+        assertThat(sought).isCompletedExceptionally();
+        assertThat(reader.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+        assertThat(reader.texts()).containsExactly("a", "b", "c", "d");
     }
 
     @Test
