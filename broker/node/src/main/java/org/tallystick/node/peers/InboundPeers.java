@@ -185,6 +185,12 @@ public final class InboundPeers implements Acceptor {
                 decode(from, member, lane, payload);
             }
 
+            // Large proposals arrive in parts, and fresh memory for each would hasten the collector.
+            @Override
+            public int reusedBufferBytes() {
+                return lane == Lane.PROPOSALS ? 2 * Limits.MIB : 0;
+            }
+
             @Override
             public void onClose(Connection closed, TransportException cause) {
                 if (cause.reason() == Reason.MALFORMED) {
