@@ -26,3 +26,33 @@
 - After a crash, the index can still name a history file that was released and deleted. If the store was down just then, the node took that for damage to its disk and fetched the batches again. It showed in 2 of the first 60 mixed seeds.
 - With every object of a store spoilt, the scrub found them at its usual pace, one by one. It now hurries after a find.
 - Two runs of three groups used up the simulator's events, of which cold history had 4%. The last check waited for the groups one after another, and now watches them side by side.
+- A recovery read a restored folder whose store had lost objects, and then one whose store was down. The real command reports both and goes on, but the simulator's recoveries assume that nothing they read has rotted.
+  It now treats a rotten store as it does a rotten disk, and waits out an outage.
+- Thinking that seed through showed a real limit. A backup of the folder has an old trim point, and the store has since deleted what follows it, so a recovery gets nothing of such a partition from that backup.
+  The guide therefore asks for versions of deleted objects. The better answer is for `supply` to jump to a later trim point that it finds in the store.
+
+## Speed
+
+[The reference](../docs/reference/cold-history.md#measurements) has the figures. All are single runs on busy machines.
+
+| Change | Gain by itself |
+|---|---|
+| Remember which heights are cold. A look-up of one in the index stepped over every deleted entry, which took about half of a reader's time at the node. | 300 to 367 MB/s, and 7.0 to 5.8 CPU seconds a GB |
+| Pack from stored bytes without hashing the records. The read-back hashes them anyway. | 11.6 to 10.9 CPU seconds a GB, where the profile had promised over 1.5 |
+| Let uploads rest while they keep up, and measure what waits without reading it. | Not measured by themselves |
+
+The misses, and what is known of their causes:
+
+- **CPU.** Before the second change, a quarter of the uploaders' time was hashing and over a fifth the kernel's copying. The compilers and freeing files come on top. With 6,000 partitions and uploads every 5 to 20 s it is 16 to 34 µs a message,
+  because segments are small and their batches are read one by one from the journal. The usual five minutes were not measured under load.
+- **One subscriber.** It used 6.4 CPU seconds a GB itself, and the node 5.8. The run of 20 GB over 6,000 partitions did not finish in the 220 s that it was given.
+- **The live p99 during a return.** The host was starved, the tamperer began at the same time, and there was no run without cold history beside it. So the cause is not known.
+
+## Not done
+
+- **The `tally history` server.** Readers would have to be sent there, which needs an identity that the node's key delegates, a message for the redirect, and a second place that enforces rights and revocations.
+  A server behind the node needs none of that, but the node would still receive, check and encrypt every byte.
+- A node's heap and restart with 3 and with 30 days, and a rebuild with ten times the history, were not compared. The node keeps nothing for a segment, and a rebuild reads one object for each partition.
+- A reader gets no block ahead of time, and nothing was measured against a distant bucket.
+- After a restart each partition's last segment is read back once more, since its last block is still on the disk.
+- A name that lies far beyond a log's head keeps that partition from writing resume points until it is deleted.

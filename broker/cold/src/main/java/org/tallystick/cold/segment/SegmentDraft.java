@@ -99,9 +99,11 @@ public final class SegmentDraft {
     }
 
     /** The size of its batches as they travel. */
- public long batchBytes() { return entries.stream().mapToLong(SegmentDirectory.Entry::batchBytes).sum(); }
+    public long batchBytes() {
+        return entries.stream().mapToLong(SegmentDirectory.Entry::batchBytes).sum();
+    }
 
- /** Its size if its batches were not packed. */
+    /** Its size if its batches were not packed. */
     public long weightBytes() {
         return weightBytes;
     }

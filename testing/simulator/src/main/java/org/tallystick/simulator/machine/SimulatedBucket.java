@@ -48,6 +48,10 @@ public final class SimulatedBucket implements ObjectStore {
         hasBeenDown |= state == State.DOWN;
     }
 
+    void endOutage() {
+        state = state == State.DOWN ? State.SOUND : state;
+    }
+
     boolean hasBeenDown() {
         return hasBeenDown;
     }
@@ -64,6 +68,16 @@ public final class SimulatedBucket implements ObjectStore {
     public Runnable backUp() {
         var copy = new TreeMap<>(objects);
         return () -> objects = new TreeMap<>(copy);
+    }
+
+    /** Returns what puts today's objects back, as a bucket with versions can. Later ones stay. */
+    Runnable keepVersions() {
+        var copy = new TreeMap<>(objects);
+        return () -> objects.putAll(copy);
+    }
+
+    void loseAll() {
+        objects.clear();
     }
 
     /** Loses, cuts or alters about this share of its objects. */

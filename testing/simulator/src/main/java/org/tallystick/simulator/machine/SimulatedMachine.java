@@ -83,6 +83,8 @@ public final class SimulatedMachine {
         Store store = storage.openStore(Runnable::run, _ -> {});
         SimulatedBucket bucket = storage.bucket();
         if (bucket != null) {
+            // The tool fails while the object store is down, and its operator runs it again afterwards.
+            bucket.endOutage();
             bucket.open().serveReadsOf(store, seat);
         }
         RecoveredState recovered = store.recovered();

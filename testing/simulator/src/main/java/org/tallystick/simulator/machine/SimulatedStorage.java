@@ -37,6 +37,7 @@ public final class SimulatedStorage {
 
         private final Roster roster;
         private final List<ProvenOffence> evidence;
+        private Runnable putObjectsBack = () -> {};
 
         private Backup(SimulatedDisk disk, SimulatedIndex index, Roster roster, List<ProvenOffence> evidence) {
             this.roster = roster;
@@ -270,7 +271,11 @@ public final class SimulatedStorage {
     }
 
     public Backup backUp() {
-        return new Backup(disk, index, roster, evidence);
+        var backup = new Backup(disk, index, roster, evidence);
+        if (bucket != null) {
+            backup.putObjectsBack = bucket.keepVersions();
+        }
+        return backup;
     }
 
     /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
@@ -286,10 +291,16 @@ public final class SimulatedStorage {
     /** Like {@link #wipe}, but with or without a witness. Without one the node hears too few surveys to vote before a recovery. */
     public void loseAll() {
         force(empty(), Accident.WIPED_DISK);
+        // No recovery here reads what has rotted, so a rotten object store goes as a rotten disk does.
+        if (bucket != null && isRotten) {
+            bucket.loseAll();
+        }
     }
 
+    /** A backup for a recovery includes the cold history that its folder relies on, as the guide says. */
     public void loseAllSince(Backup backup) {
         force(backup, Accident.ROLLED_BACK_DISK);
+        backup.putObjectsBack.run();
     }
 
     private void force(Backup backup, Accident accident) {
