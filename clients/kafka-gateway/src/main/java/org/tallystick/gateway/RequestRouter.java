@@ -104,12 +104,8 @@ final class RequestRouter implements RequestHandler {
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
-            case MetadataRequest metadata ->
-                shared.newTopics
-                        .createMissing(metadata, memory.user())
-
-                        // A client asks only every few minutes whether a topic has grown.
-                        .thenCompose(_ -> app.refreshIfDue())
+            // A client asks only every few minutes whether a topic has grown.
+case MetadataRequest metadata -> app.refreshIfDue().thenCompose(_ -> shared.newTopics.createMissing(metadata, memory.user()))
                         .thenCompose(_ -> clusterFor(software))
                         .thenCompose(shown -> shown.metadata(app, metadata))
                         .thenApply(this::inTheClientsOrder);

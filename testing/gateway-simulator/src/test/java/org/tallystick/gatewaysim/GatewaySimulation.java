@@ -56,9 +56,10 @@ public final class GatewaySimulation {
     private final List<List<String>> logs =
             Stream.<List<String>>generate(ArrayList::new).limit(PARTITIONS).toList();
     private final CompletableFuture<Topic> topic = new CompletableFuture<>();
-    private boolean isStormy = true;
+    private final GroupAudit audit = new GroupAudit(this);
+private boolean isStormy = true;
 
-    private GatewaySimulation(World world, SimulatedClients clients) {
+    GatewaySimulation(World world, SimulatedClients clients) {
         this.world = world;
         this.clients = clients;
         this.dice = world.dice();
@@ -89,7 +90,7 @@ public final class GatewaySimulation {
         exchange.createTopic(TOPIC, PARTITIONS, 0, topic::complete);
         exchange.runUntil(topic::isDone);
         addresses.forEach(this::startGateway);
-        var audit = new GroupAudit(this);
+        
         IntStream.range(0, dice.nextInt(2, 4)).forEach(_ -> audit.consumers.add(new SimulatedConsumer(this, audit)));
 
         exchange.conspiracy().setLying(true);
@@ -124,6 +125,7 @@ public final class GatewaySimulation {
     }
 
     private void strike() {
+if (dice.chance(0.3)) { world.after(dice.nextLong(2 * World.SECOND), dice.oneOf(audit.consumers)::loseTouch); }
         Address address = dice.oneOf(addresses);
         SimulatedGateway gateway = Objects.requireNonNull(gatewayAt(address));
         switch (dice.nextInt(6)) {
@@ -163,7 +165,7 @@ public final class GatewaySimulation {
         world.after(micros, end);
     }
 
-    private void startGateway(Address address) {
+    void startGateway(Address address) {
         SimulatedGateway last = gatewayAt(address);
         if (last == null || !last.isAlive) {
             gateways.put(address, new SimulatedGateway(this, address));

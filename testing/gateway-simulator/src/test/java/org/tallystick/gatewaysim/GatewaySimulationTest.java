@@ -24,18 +24,19 @@ class GatewaySimulationTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void recordsAreLoggedOnceAndReadByOneOwnerWhoResumesAtItsCommit(long seed) throws Throwable {
-        run(seed);
+        run(GatewaySimulation.class, seed);
     }
 
     @Test
     void aSeedReplaysExactly() throws Throwable {
-        assertThat(run(0)).isEqualTo(run(0));
-    }
+        assertThat(run(GatewaySimulation.class, 0)).isEqualTo(run(GatewaySimulation.class, 0)); }
 
-    private static long run(long seed) throws Throwable {
+@Test void aCompactedTopicKeepsAKeyThatWasLastWritten31DaysAgo() throws Throwable { run(MonthOfSilence.class, 1); }
+
+    private static long run(Class<?> story, long seed) throws Throwable {
         Consumer<String> trace = System.getProperty("trace") == null ? null : System.out::println;
         try {
-            return (long) LOADER.loadClass(GatewaySimulation.class.getName())
+            return (long) LOADER.loadClass(story.getName())
                     .getMethod("run", long.class, Consumer.class)
                     .invoke(null, seed, trace);
         } catch (InvocationTargetException e) {

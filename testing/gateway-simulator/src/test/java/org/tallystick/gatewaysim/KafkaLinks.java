@@ -21,12 +21,13 @@ final class KafkaLinks {
     private boolean isInDoubt;
     private boolean isAsking;
 
-    KafkaLinks(GatewaySimulation simulation) {
+    /** @param curiosity the chance that it asks without an error, five times a second */
+KafkaLinks(GatewaySimulation simulation, double curiosity) {
         this.simulation = simulation;
         Dice dice = simulation.world.dice();
         this.leader = dice.oneOf(simulation.addresses);
         simulation.world.repeat(200 * World.MILLISECOND, () -> true, () -> {
-            if (!isAsking && (isInDoubt || dice.chance(0.1))) {
+            if (!isAsking && (isInDoubt || dice.chance(curiosity))) {
                 isAsking = true;
                 isInDoubt = false;
                 ask(

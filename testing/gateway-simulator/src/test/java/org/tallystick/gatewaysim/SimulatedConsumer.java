@@ -59,12 +59,12 @@ final class SimulatedConsumer {
     private boolean isAsking;
     private boolean isFetching;
     private long renewedAtMicros;
+private long awayUntilMicros;
 
     SimulatedConsumer(GatewaySimulation simulation, GroupAudit audit) {
         this.world = simulation.world;
         this.audit = audit;
-        this.coordinator = new KafkaLinks(simulation);
-        this.leader = new KafkaLinks(simulation);
+        this.coordinator = new KafkaLinks(simulation, 0); this.leader = new KafkaLinks(simulation, 0);
         world.repeat(150 * World.MILLISECOND, () -> true, this::step);
     }
 
@@ -72,7 +72,10 @@ final class SimulatedConsumer {
         return positions.containsKey(partition) && world.nowMicros() - renewedAtMicros < SESSION_MICROS;
     }
 
-    private void step() {
+    /** It reads on, but does not reach its coordinator for a while. */
+void loseTouch() { awayUntilMicros = world.nowMicros() + world.dice().nextLong(2 * SESSION_MICROS); }
+
+private void step() {
         if (world.nowMicros() - renewedAtMicros >= SESSION_MICROS) {
             giveUpPartitions();
         }
@@ -81,7 +84,7 @@ final class SimulatedConsumer {
         if (partition != null && position != UNKNOWN && !isFetching) {
             fetch(partition, position, positions);
         }
-        if (isAsking) {
+        if (isAsking || world.nowMicros() < awayUntilMicros) {
             return;
         }
         if (mustJoin) {
@@ -211,17 +214,13 @@ final class SimulatedConsumer {
                 _ -> onConfirmed.run());
     }
 
-    private void fetch(int partition, long offset, Map<Integer, Long> assignment) {
+    static FetchRequestData fetchOf(String topic, int partition, long offset) {
+var part = new FetchPartition().setPartition(partition).setFetchOffset(offset).setPartitionMaxBytes(20_000);
+return new FetchRequestData().setMinBytes(1).setMaxWaitMs(200).setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(part)))); }
+
+private void fetch(int partition, long offset, Map<Integer, Long> assignment) {
         isFetching = true;
-        var part = new FetchPartition()
-                .setPartition(partition)
-                .setFetchOffset(offset)
-                .setPartitionMaxBytes(20_000);
-        var request = new FetchRequestData()
-                .setMinBytes(1)
-                .setMaxWaitMs(200)
-                .setTopics(List.of(
-                        new FetchTopic().setTopic(GatewaySimulation.TOPIC).setPartitions(List.of(part))));
+        var request = fetchOf(GatewaySimulation.TOPIC, partition, offset);
         leader.<FetchResponseData>askLeader(
                 request,
                 12,

@@ -43,7 +43,7 @@ final class SimulatedProducer {
     private boolean isAskingForId;
 
     SimulatedProducer(GatewaySimulation simulation, String name, int partition) {
-        this.links = new KafkaLinks(simulation);
+        this.links = new KafkaLinks(simulation, 0.1);
         this.name = name + " ";
         this.partition = partition;
         simulation.world.repeat(50 * World.MILLISECOND, () -> true, this::step);
@@ -91,12 +91,7 @@ final class SimulatedProducer {
                 valuesOf(index)
                         .map(value -> new SimpleRecord(1, value.getBytes(StandardCharsets.UTF_8)))
                         .toArray(SimpleRecord[]::new));
-        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(5_900);
-        request.topicData()
-                .add(new TopicProduceData()
-                        .setName(GatewaySimulation.TOPIC)
-                        .setPartitionData(List.of(
-                                new PartitionProduceData().setIndex(partition).setRecords(records))));
+        var request = requestFor(GatewaySimulation.TOPIC, partition, records);
         links.<ProduceResponseData>askLeader(
                 request,
                 9,
@@ -105,7 +100,11 @@ final class SimulatedProducer {
                 () -> batch.isInFlight = false);
     }
 
-    private void onAnswer(int index, ProduceResponseData answer) {
+    static ProduceRequestData requestFor(String topic, int partition, MemoryRecords records) {
+var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(5_900);
+request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(new PartitionProduceData().setIndex(partition).setRecords(records)))); return request; }
+
+private void onAnswer(int index, ProduceResponseData answer) {
         var part = answer.responses().iterator().next().partitionResponses().getFirst();
         Errors error = Errors.forCode(part.errorCode());
         if (error != Errors.NONE) {

@@ -39,7 +39,7 @@ public final class TopicsOnFirstUse {
         }
         List<String> names = request.data().topics().stream()
                 .map(MetadataRequestTopic::name)
-                .filter(name -> name != null && !ReceiptTopics.isReceiptsTopic(name))
+                .filter(name -> name != null && !ReceiptTopics.isReceiptsTopic(name) && !app.keepsRegistersIn(name))
                 .distinct()
                 .toList();
         return Futures.forEach(

@@ -79,9 +79,7 @@ final class RecentBatches {
     }
 
     private long bytes() {
-        return byPosition.values().stream()
-                .mapToLong(batch -> BYTES_AROUND_A_BATCH + (long) Integer.BYTES * batch.length)
-                .sum();
+        long bytes = 0; for (int[] batch : byPosition.values()) { bytes += BYTES_AROUND_A_BATCH + (long) Integer.BYTES * batch.length; } return bytes;
     }
 
     boolean isFull() {

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.wire;
 
+import org.tallystick.client.Register;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +69,10 @@ public final class GatewayApp {
         return member + "/" + id.name();
     }
 
-    public TopicPolicy policy() {
+    /** The client library creates those topics, on terms of its own. */
+public boolean keepsRegistersIn(String topic) { return topic.equals(Register.topicOf(member)) || topic.equals(Register.briefTopicOf(member)); }
+
+public TopicPolicy policy() {
         return policy;
     }
 

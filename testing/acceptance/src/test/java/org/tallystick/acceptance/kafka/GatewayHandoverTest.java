@@ -99,7 +99,26 @@ class GatewayHandoverTest {
         assertThat(rig.log(topic)).map(Message::text).containsExactly("elsewhere", "stuck too", "first", "second");
     }
 
-    /** With the default pause it can connect to the frozen holder again and again before it asks another gateway. */
+    /** A client keeps the list of brokers for five minutes. One that lacked the only survivor would be stranded. */
+    @Test
+    void aClientThatAskedWhileTheStandbyStalledStillFindsIt() throws Exception {
+        String topic = rig.topic(1);
+        try (var first = rig.startGateway(one, app, cluster).awaitOutput("ready:");
+                var second = rig.startGateway(other, app, cluster).awaitOutput("ready:")) {
+            first.awaitOutput("is running");
+            second.signal("STOP");
+            first.awaitOutput("does not answer");
+            try (var producer = rig.producer(atTheFirst, "request.timeout.ms=10000", "delivery.timeout.ms=25000")) {
+                producer.partitionsFor(topic);
+                first.signal("KILL");
+                second.signal("CONT");
+
+                assertThat(producer.send(new ProducerRecord<>(topic, "found")).get().offset()).isZero();
+            }
+        }
+    }
+
+/** With the default pause it can connect to the frozen holder again and again before it asks another gateway. */
     @Test
     void aQuietJavaProducerWithTheGuidesSettingsLeavesAFrozenHolderAtItsFirstTimeout() throws Exception {
         String topic = rig.topic(1);

@@ -1,5 +1,8 @@
 package org.tallystick.acceptance.kafka;
 
+import java.time.Duration;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -179,6 +182,14 @@ class KafkaToolboxTest {
     }
 
     @Test
+void aShareGroupFailsAtOnce() {
+ try (var consumer = new KafkaShareConsumer<>(rig.settings("group.id=queue"), new StringDeserializer(), new StringDeserializer())) {
+  consumer.subscribe(List.of(rig.topic(1)));
+
+  assertThatThrownBy(() -> GatewayRig.until("it failed", () -> !consumer.poll(Duration.ofMillis(50)).isEmpty())).isInstanceOf(UnsupportedVersionException.class);
+ } }
+
+@Test
     void theNewerGroupProtocolFailsAtOnce() {
         try (var consumer = rig.consumer("group.id=modern", "group.protocol=consumer")) {
             consumer.subscribe(List.of(rig.topic(1)));
