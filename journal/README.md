@@ -35,9 +35,11 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
-| [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Holds |
+| [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Amended by [any-number-of-changes](any-number-of-changes.md) |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
 | [growing-a-topic](growing-a-topic.md) | A topic grows by a further placement, which every node announces to its clients. | Holds |
+| [placing-by-load](placing-by-load.md) | The command picks a topic's groups by their messages, bytes and partitions together. | Holds |
+| [summing-up-many-nodes](summing-up-many-nodes.md) | `status` and the console sum nodes up by member, and `describe` rests on certified figures. | Holds |
 | [ageing-in-strides](ageing-in-strides.md) | Records age only by the time that checkpoints witness, so a leap of the clocks trims nothing. | Holds |
 
 ## Leaders and progress
@@ -75,6 +77,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [private-topics](private-topics.md) | A new topic is private, a shared one has a least age, and a gateway serves no unlisted common name of a rival. | Holds |
 | [encrypted-topics](encrypted-topics.md) | Clients seal each message under its own key, and believe only keys that go back to a member's first authority key. | Holds |
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
+| [any-number-of-changes](any-number-of-changes.md) | Counters go by a node's own keys, and a receipt stands alone unless it is asked to be small. | Holds |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |
 | [confirming-a-revocation](confirming-a-revocation.md) | A decision is confirmed only once every group has stored it, and there is no lease. | Holds |
@@ -120,7 +123,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Amended by [held-standbys](held-standbys.md) |
 | [held-standbys](held-standbys.md) | A client holds f idle connections, on which it hears that its member is missed. | Amended by [leaving-a-frozen-member](leaving-a-frozen-member.md) and [a-start-on-one-connection](a-start-on-one-connection.md) |
 | [leaving-a-frozen-member](leaving-a-frozen-member.md) | After a notice a client waits 25 ms for a pong. Four controls that were to go stay. | Holds |
-| [a-start-on-one-connection](a-start-on-one-connection.md) | A client gets the proof of one topic, and a quorum's signed answers through its home. | Holds |
+| [a-start-on-one-connection](a-start-on-one-connection.md) | A client gets the proof of one topic, and a quorum's signed answers through its home. | Amended by [introducing-new-apps](introducing-new-apps.md) |
+| [introducing-new-apps](introducing-new-apps.md) | A home tells its peers of each new app, so that a crowd's credentials hold up no proposal. | Holds |
 | [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
 | [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Holds |
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |
@@ -146,7 +150,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) | The node and the simulator share their wiring and their lies. | Holds |
 | [cycles-and-one-rate-limiter](cycles-and-one-rate-limiter.md) | Packages form no cycles, and no two classes share a name. | Holds |
 | [how-long-the-check-takes](how-long-the-check-takes.md) | What the check runs, and how long that takes. | Amended by [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) |
-| [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Holds |
+| [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Amended by [a-restart-under-load](a-restart-under-load.md) |
+| [a-restart-under-load](a-restart-under-load.md) | Where a restart's CPU goes. The cache now holds native libraries and picocli. Method profiles and other compiler settings lost. | Holds |
 | [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Holds |
 
 ## Testing and attacks

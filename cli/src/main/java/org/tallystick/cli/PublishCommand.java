@@ -24,6 +24,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.Names;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,6 +54,9 @@ final class PublishCommand implements Callable<Integer> {
             paramLabel = "DIR",
             description = "Save each message's receipt as DIR/TOPIC-PARTITION-OFFSET.receipt. None is ever replaced.")
     private @Nullable Path receipts;
+
+    @Mixin
+    private ReceiptSize receiptSize = new ReceiptSize();
 
     @Option(names = "--whole", description = "Publish all of stdin as one message, byte for byte.")
     private boolean isWhole;
@@ -99,7 +103,12 @@ final class PublishCommand implements Callable<Integer> {
         Input input = openInput();
         ReceiptFolder folder = receipts == null ? null : new ReceiptFolder(receipts, topicName);
         try (TallyClient client = profile.connect()) {
-            TopicArguments.find(client, topicName, partition);
+            if (partition == null) {
+                Names.require(topicName);
+                client.prepareToPublish(topicName).join();
+            } else {
+                TopicArguments.find(client, topicName, partition);
+            }
             PublisherOptions ids =
                     instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
             Publisher publisher =
@@ -174,7 +183,7 @@ final class PublishCommand implements Callable<Integer> {
                 Receipt receipt = next.get().join();
                 acknowledged++;
                 if (folder != null) {
-                    folder.save(receipt);
+                    folder.save(receiptSize.applyTo(receipt));
                     // Stdin may now be silent for days.
                     if (outcomes.isEmpty()) {
                         folder.sync();

@@ -30,10 +30,12 @@ import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
+import org.tallystick.node.peers.Introductions;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.ShareGauges;
 import org.tallystick.node.upkeep.VersionGauges;
 import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.serving.Serving;
@@ -119,17 +121,22 @@ public final class Node implements AutoCloseable {
 
         ChildLinks children =
                 parts.add(new ChildLinks(config.seat().groupId(), node::answerChild, meters), ChildLinks::close);
+        TaskScheduler newcomers = parts.add(new TaskScheduler("new-apps", 1, onFailure), TaskScheduler::close);
+        var introductions =
+                new Introductions(seat, node.inspector(), platform.peers()::broadcast, newcomers, platform::nowMicros);
         var inbound = new InboundPeers(
                 seat,
                 node,
                 platform.peerLoops,
                 platform.outbound,
                 children,
+                introductions,
                 platform.replicaThread,
                 interceptors::fromPeers,
                 meters);
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
-        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, interceptors, meters);
+        var clients = new ClientPort(
+                seat, maxClients, platform.clientLoops, serving, introductions::onConnected, interceptors, meters);
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);
@@ -173,7 +180,7 @@ public final class Node implements AutoCloseable {
             var routes = new Monitoring(seat, healthSampler, meters, serving::counters).addTo(new HttpRoutes());
             routes.getLocally("/stages", uri -> Console.stages(node.stageTimes(), uri));
             if (config.console() != ConsoleAccess.OFF) {
-                new Console(seat, config.console(), consoleSources).addTo(routes);
+                new Console(seat, config.console(), config.ownNodes(), consoleSources).addTo(routes);
             }
             parts.add(new HttpPort(config.httpListen(), routes), HttpPort::close)
                     .start();

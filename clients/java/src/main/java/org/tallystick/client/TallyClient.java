@@ -21,6 +21,7 @@ import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
@@ -192,6 +193,11 @@ public final class TallyClient implements AutoCloseable {
     /** Cheaper than {@link #span} in an idle partition. Do not save its end, which the loss of a mere checkpoint would make void. */
     public CompletableFuture<LogSpan> spanOfOffsets(TopicPartition partition) {
         return call(() -> driver.engine.queries().spanOfOffsets(partition));
+    }
+
+    /** Like {@link #spanOfOffsets}, with the bytes that the partition keeps. */
+    public CompletableFuture<PartitionSize> sizeOf(TopicPartition partition) {
+        return call(() -> driver.engine.queries().sizeOf(partition));
     }
 
     /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */

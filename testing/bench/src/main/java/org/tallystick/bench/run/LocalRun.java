@@ -16,6 +16,7 @@ import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.report.Formats;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.local.InheritedCache;
 import org.tallystick.node.local.LaunchOptions;
 
 /** A whole run on this machine: starts each of the {@link RunSteps} in turn, and shows how they are getting on. */
@@ -53,7 +54,7 @@ final class LocalRun {
             RunSteps.prepare(folder, plan);
             started.add(workspace.start(
                     "nodes",
-                    List.of(),
+                    InheritedCache.optionsFor(System.getProperty("java.class.path")),
                     List.of(),
                     "nodes",
                     "--logs",
