@@ -105,7 +105,9 @@ final class RequestRouter implements RequestHandler {
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             // A client asks only every few minutes whether a topic has grown.
-case MetadataRequest metadata -> app.refreshIfDue().thenCompose(_ -> shared.newTopics.createMissing(metadata, memory.user()))
+            case MetadataRequest metadata ->
+                app.refreshIfDue()
+                        .thenCompose(_ -> shared.newTopics.createMissing(metadata, memory.user()))
                         .thenCompose(_ -> clusterFor(software))
                         .thenCompose(shown -> shown.metadata(app, metadata))
                         .thenApply(this::inTheClientsOrder);

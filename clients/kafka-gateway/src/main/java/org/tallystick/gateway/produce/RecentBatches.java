@@ -79,7 +79,11 @@ final class RecentBatches {
     }
 
     private long bytes() {
-        long bytes = 0; for (int[] batch : byPosition.values()) { bytes += BYTES_AROUND_A_BATCH + (long) Integer.BYTES * batch.length; } return bytes;
+        long bytes = 0;
+        for (int[] batch : byPosition.values()) {
+            bytes += BYTES_AROUND_A_BATCH + (long) Integer.BYTES * batch.length;
+        }
+        return bytes;
     }
 
     boolean isFull() {

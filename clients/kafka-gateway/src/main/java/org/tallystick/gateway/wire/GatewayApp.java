@@ -1,6 +1,5 @@
 package org.tallystick.gateway.wire;
 
-import org.tallystick.client.Register;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +13,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -70,9 +70,11 @@ public final class GatewayApp {
     }
 
     /** The client library creates those topics, on terms of its own. */
-public boolean keepsRegistersIn(String topic) { return topic.equals(Register.topicOf(member)) || topic.equals(Register.briefTopicOf(member)); }
+    public boolean keepsRegistersIn(String topic) {
+        return topic.equals(Register.topicOf(member)) || topic.equals(Register.briefTopicOf(member));
+    }
 
-public TopicPolicy policy() {
+    public TopicPolicy policy() {
         return policy;
     }
 

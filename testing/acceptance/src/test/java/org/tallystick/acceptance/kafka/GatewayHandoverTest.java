@@ -113,12 +113,15 @@ class GatewayHandoverTest {
                 first.signal("KILL");
                 second.signal("CONT");
 
-                assertThat(producer.send(new ProducerRecord<>(topic, "found")).get().offset()).isZero();
+                assertThat(producer.send(new ProducerRecord<>(topic, "found"))
+                                .get()
+                                .offset())
+                        .isZero();
             }
         }
     }
 
-/** With the default pause it can connect to the frozen holder again and again before it asks another gateway. */
+    /** With the default pause it can connect to the frozen holder again and again before it asks another gateway. */
     @Test
     void aQuietJavaProducerWithTheGuidesSettingsLeavesAFrozenHolderAtItsFirstTimeout() throws Exception {
         String topic = rig.topic(1);

@@ -1,13 +1,11 @@
 package org.tallystick.acceptance.kafka;
 
-import java.time.Duration;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +14,7 @@ import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -35,6 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -182,14 +182,19 @@ class KafkaToolboxTest {
     }
 
     @Test
-void aShareGroupFailsAtOnce() {
- try (var consumer = new KafkaShareConsumer<>(rig.settings("group.id=queue"), new StringDeserializer(), new StringDeserializer())) {
-  consumer.subscribe(List.of(rig.topic(1)));
+    void aShareGroupFailsAtOnce() {
+        try (var consumer = new KafkaShareConsumer<>(
+                rig.settings("group.id=queue"), new StringDeserializer(), new StringDeserializer())) {
+            consumer.subscribe(List.of(rig.topic(1)));
 
-  assertThatThrownBy(() -> GatewayRig.until("it failed", () -> !consumer.poll(Duration.ofMillis(50)).isEmpty())).isInstanceOf(UnsupportedVersionException.class);
- } }
+            assertThatThrownBy(() -> GatewayRig.until(
+                            "it failed",
+                            () -> !consumer.poll(Duration.ofMillis(50)).isEmpty()))
+                    .isInstanceOf(UnsupportedVersionException.class);
+        }
+    }
 
-@Test
+    @Test
     void theNewerGroupProtocolFailsAtOnce() {
         try (var consumer = rig.consumer("group.id=modern", "group.protocol=consumer")) {
             consumer.subscribe(List.of(rig.topic(1)));
