@@ -47,3 +47,12 @@ Checking the claim again as the answer is written mends only the case with a suc
 
 A standby questions a holder that says that it is cut off. The holder sends its clients away only once a peer says that it serves, so an outage of the exchange changes nothing.
 At 1,000 records a second, with requests that time out after 4 s, the worst record took 8.5 s. Four of those are the claim's validity.
+
+## A stalled standby left the list of brokers
+
+On a very busy machine, `GatewayClusterTest` reported two owners of two partitions. The log showed that after the second kill one consumer tried only the two dead gateways, and never the third.
+It read nothing more. Its session ran out, the other consumer rightly got its partitions, and the Java client tells an app of that only once it reaches a coordinator.
+
+A gateway listed only the peers whose last probe had been answered within 700 ms, and a client keeps that list for five minutes. The gateways' own logs were gone, so the late probe is inferred.
+A test that stalls the standby while a client asks strands that client in the same way. A silent peer now stays listed for 10 s, and one whose port is closed still leaves at once.
+To list all for ever would make an admin client, which asks every broker, wait for a machine that is gone. After a longer stall only `bootstrap.servers` helps.

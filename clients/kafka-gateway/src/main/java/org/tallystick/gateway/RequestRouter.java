@@ -147,9 +147,7 @@ final class RequestRouter implements RequestHandler {
                 .thenApply(holder -> ClusterMetadata.shownTo(
                         software,
                         holder,
-                        Stream.concat(
-                                        Stream.of(peers.own()).filter(_ -> !shared.claim.isCutOff()),
-                                        peers.running().stream())
+                        Stream.concat(Stream.of(peers.own()), peers.listed().stream())
                                 .toList()));
     }
 

@@ -57,7 +57,7 @@ public final class GatewaySimulation {
             Stream.<List<String>>generate(ArrayList::new).limit(PARTITIONS).toList();
     private final CompletableFuture<Topic> topic = new CompletableFuture<>();
     private final GroupAudit audit = new GroupAudit(this);
-private boolean isStormy = true;
+    private boolean isStormy = true;
 
     GatewaySimulation(World world, SimulatedClients clients) {
         this.world = world;
@@ -90,7 +90,7 @@ private boolean isStormy = true;
         exchange.createTopic(TOPIC, PARTITIONS, 0, topic::complete);
         exchange.runUntil(topic::isDone);
         addresses.forEach(this::startGateway);
-        
+
         IntStream.range(0, dice.nextInt(2, 4)).forEach(_ -> audit.consumers.add(new SimulatedConsumer(this, audit)));
 
         exchange.conspiracy().setLying(true);
@@ -125,7 +125,9 @@ private boolean isStormy = true;
     }
 
     private void strike() {
-if (dice.chance(0.3)) { world.after(dice.nextLong(2 * World.SECOND), dice.oneOf(audit.consumers)::loseTouch); }
+        if (dice.chance(0.3)) {
+            world.after(dice.nextLong(2 * World.SECOND), dice.oneOf(audit.consumers)::loseTouch);
+        }
         Address address = dice.oneOf(addresses);
         SimulatedGateway gateway = Objects.requireNonNull(gatewayAt(address));
         switch (dice.nextInt(6)) {

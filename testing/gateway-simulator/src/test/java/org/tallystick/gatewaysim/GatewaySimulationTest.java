@@ -29,9 +29,13 @@ class GatewaySimulationTest {
 
     @Test
     void aSeedReplaysExactly() throws Throwable {
-        assertThat(run(GatewaySimulation.class, 0)).isEqualTo(run(GatewaySimulation.class, 0)); }
+        assertThat(run(GatewaySimulation.class, 0)).isEqualTo(run(GatewaySimulation.class, 0));
+    }
 
-@Test void aCompactedTopicKeepsAKeyThatWasLastWritten31DaysAgo() throws Throwable { run(MonthOfSilence.class, 1); }
+    @Test
+    void aCompactedTopicKeepsAKeyThatWasLastWritten31DaysAgo() throws Throwable {
+        run(MonthOfSilence.class, 1);
+    }
 
     private static long run(Class<?> story, long seed) throws Throwable {
         Consumer<String> trace = System.getProperty("trace") == null ? null : System.out::println;

@@ -22,7 +22,7 @@ final class KafkaLinks {
     private boolean isAsking;
 
     /** @param curiosity the chance that it asks without an error, five times a second */
-KafkaLinks(GatewaySimulation simulation, double curiosity) {
+    KafkaLinks(GatewaySimulation simulation, double curiosity) {
         this.simulation = simulation;
         Dice dice = simulation.world.dice();
         this.leader = dice.oneOf(simulation.addresses);

@@ -1,26 +1,27 @@
 package org.tallystick.gatewaysim;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.tallystick.client.SimulatedClients;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.tallystick.simulator.SimulatedExchange;
-import org.tallystick.simulator.world.World;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+
 import java.util.List;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.tallystick.ledger.roster.Address;
-import org.apache.kafka.common.utils.Utils;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.SimulatedClients;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.simulator.SimulatedExchange;
+import org.tallystick.simulator.world.World;
 
 /** A key is written to a compacted topic and to an ordinary one, and 31 days pass. Only {@link SimulatingLoader} may load it. */
 public final class MonthOfSilence {
@@ -48,16 +49,25 @@ public final class MonthOfSilence {
         exchange.runFor(10 * World.SECOND);
         List.of("compact", "delete").forEach(this::createAndWrite);
         gateway().kill();
-        exchange.cutPowerEverywhere();
+        exchange.runFor(70 * World.SECOND);
 
-        exchange.runFor(TimeUnit.DAYS.toMicros(31));
-        exchange.startAll();
+        // Records age only while checkpoints witness it, so the nodes run whenever one is due.
+        long gapMicros = TimeUnit.DAYS.toMicros(30) / 64;
+        while (simulation.world.nowMicros() < TimeUnit.DAYS.toMicros(31) + gapMicros) {
+            exchange.cutPowerEverywhere();
+            exchange.runFor(gapMicros);
+            exchange.startAll();
+            exchange.runFor(20 * World.SECOND);
+        }
         simulation.startGateway(address);
-        exchange.runUntilExpired(exchange.context().checker().placedTopic("delete").orElseThrow());
+        exchange.runUntilExpired(
+                exchange.context().checker().placedTopic("delete").orElseThrow());
         exchange.runFor(60 * World.SECOND);
 
         assertThat(fetchFrom("delete").errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
-        assertThat(((MemoryRecords) fetchFrom("compact").records()).records()).map(record -> Utils.utf8(record.key())).containsExactly("old");
+        assertThat(((MemoryRecords) fetchFrom("compact").records()).records())
+                .map(record -> Utils.utf8(record.key()))
+                .containsExactly("old");
     }
 
     /** The topic is named after its policy. */
@@ -72,11 +82,16 @@ public final class MonthOfSilence {
     }
 
     private FetchResponseData.PartitionData fetchFrom(String topic) {
-        return ((FetchResponseData) ask(SimulatedConsumer.fetchOf(topic, 0, 0), 12)).responses().getFirst().partitions().getFirst();
+        return ((FetchResponseData) ask(SimulatedConsumer.fetchOf(topic, 0, 0), 12))
+                .responses()
+                .getFirst()
+                .partitions()
+                .getFirst();
     }
 
     private ApiMessage ask(ApiMessage request, int version) {
-        CompletableFuture<ApiMessage> answer = new KafkaLink(gateway()).ask(request, version, SimulatedExchange.PATIENCE_MICROS);
+        CompletableFuture<ApiMessage> answer =
+                new KafkaLink(gateway()).ask(request, version, SimulatedExchange.PATIENCE_MICROS);
         exchange.runUntil(answer::isDone);
         return answer.join();
     }

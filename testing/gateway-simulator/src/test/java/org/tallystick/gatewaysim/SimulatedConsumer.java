@@ -59,12 +59,13 @@ final class SimulatedConsumer {
     private boolean isAsking;
     private boolean isFetching;
     private long renewedAtMicros;
-private long awayUntilMicros;
+    private long awayUntilMicros;
 
     SimulatedConsumer(GatewaySimulation simulation, GroupAudit audit) {
         this.world = simulation.world;
         this.audit = audit;
-        this.coordinator = new KafkaLinks(simulation, 0); this.leader = new KafkaLinks(simulation, 0);
+        this.coordinator = new KafkaLinks(simulation, 0);
+        this.leader = new KafkaLinks(simulation, 0);
         world.repeat(150 * World.MILLISECOND, () -> true, this::step);
     }
 
@@ -73,9 +74,11 @@ private long awayUntilMicros;
     }
 
     /** It reads on, but does not reach its coordinator for a while. */
-void loseTouch() { awayUntilMicros = world.nowMicros() + world.dice().nextLong(2 * SESSION_MICROS); }
+    void loseTouch() {
+        awayUntilMicros = world.nowMicros() + world.dice().nextLong(2 * SESSION_MICROS);
+    }
 
-private void step() {
+    private void step() {
         if (world.nowMicros() - renewedAtMicros >= SESSION_MICROS) {
             giveUpPartitions();
         }
@@ -215,10 +218,17 @@ private void step() {
     }
 
     static FetchRequestData fetchOf(String topic, int partition, long offset) {
-var part = new FetchPartition().setPartition(partition).setFetchOffset(offset).setPartitionMaxBytes(20_000);
-return new FetchRequestData().setMinBytes(1).setMaxWaitMs(200).setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(part)))); }
+        var part = new FetchPartition()
+                .setPartition(partition)
+                .setFetchOffset(offset)
+                .setPartitionMaxBytes(20_000);
+        return new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(200)
+                .setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(part))));
+    }
 
-private void fetch(int partition, long offset, Map<Integer, Long> assignment) {
+    private void fetch(int partition, long offset, Map<Integer, Long> assignment) {
         isFetching = true;
         var request = fetchOf(GatewaySimulation.TOPIC, partition, offset);
         leader.<FetchResponseData>askLeader(

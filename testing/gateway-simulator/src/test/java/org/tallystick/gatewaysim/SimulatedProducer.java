@@ -101,10 +101,16 @@ final class SimulatedProducer {
     }
 
     static ProduceRequestData requestFor(String topic, int partition, MemoryRecords records) {
-var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(5_900);
-request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(new PartitionProduceData().setIndex(partition).setRecords(records)))); return request; }
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(5_900);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(
+                                new PartitionProduceData().setIndex(partition).setRecords(records))));
+        return request;
+    }
 
-private void onAnswer(int index, ProduceResponseData answer) {
+    private void onAnswer(int index, ProduceResponseData answer) {
         var part = answer.responses().iterator().next().partitionResponses().getFirst();
         Errors error = Errors.forCode(part.errorCode());
         if (error != Errors.NONE) {

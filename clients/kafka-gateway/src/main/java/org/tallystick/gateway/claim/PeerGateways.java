@@ -1,5 +1,6 @@
 package org.tallystick.gateway.claim;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ import org.tallystick.ledger.roster.Address;
  */
 public final class PeerGateways {
     private static final Logger LOG = LoggerFactory.getLogger(PeerGateways.class);
+
+    /** About as long as Kafka lists a broker that is silent. Beyond it, clients would keep waiting for one that is frozen. */
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(10);
 
     public enum State {
         /** It answers probes, and a quorum confirms its claim to some app. */
@@ -50,6 +54,7 @@ public final class PeerGateways {
     private final Address own;
     private final List<Address> others;
     private final Map<Address, State> states = new ConcurrentHashMap<>();
+    private final Map<Address, Long> wellAtNanos = new ConcurrentHashMap<>();
     /** Those whose failed probes count, because an earlier one has reached them. */
     private final Set<Address> reached = new HashSet<>();
 
@@ -83,8 +88,20 @@ public final class PeerGateways {
         return gateway != null && others.contains(gateway);
     }
 
-    public List<Address> running() {
-        return others.stream().filter(peer -> stateOf(peer).isWell()).toList();
+    /** Those that clients are told of. A client keeps that list for minutes, so one that has only stalled stays on it. */
+    public List<Address> listed() {
+        return others.stream()
+                .filter(peer -> switch (stateOf(peer)) {
+                    case SERVING, IDLE, UNREACHABLE -> true;
+                    case SILENT, CUT_OFF -> wasWellLately(peer);
+                    case GONE -> false;
+                })
+                .toList();
+    }
+
+    private boolean wasWellLately(Address peer) {
+        Long atNanos = wellAtNanos.get(peer);
+        return atNanos != null && System.nanoTime() - atNanos < LONGEST_STALL.toNanos();
     }
 
     /** One that is known to reach the exchange. */
@@ -117,6 +134,9 @@ public final class PeerGateways {
     }
 
     public void onProbed(Address peer, State found) {
+        if (found.isWell()) {
+            wellAtNanos.put(peer, System.nanoTime());
+        }
         if (update(peer, found) && !found.isWell()) {
             onLoss.run();
         }
