@@ -33,6 +33,11 @@ record PeerOpinions(int maxFaulty, List<String> accusers, List<String> shunners,
                                 member < status.alive().size() && status.alive().get(member)));
     }
 
+    /** True if more than f accuse it, or shun it. */
+    boolean areAgainstIt() {
+        return accusers.size() > maxFaulty || shunners.size() > maxFaulty;
+    }
+
     /** One word for the table. */
     String conduct() {
         if (accusers.size() > maxFaulty) {

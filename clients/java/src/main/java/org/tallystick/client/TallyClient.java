@@ -21,6 +21,7 @@ import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
@@ -92,7 +93,7 @@ public final class TallyClient implements AutoCloseable {
 
     /** With the added groups that the client has come across so far. {@link #listTopics} finds them all. */
     public Roster roster() {
-        return driver.network.roster();
+        return driver.network.latest(identity.roster());
     }
 
     public Publisher newPublisher(PublisherOptions options) {
@@ -192,6 +193,11 @@ public final class TallyClient implements AutoCloseable {
     /** Cheaper than {@link #span} in an idle partition. Do not save its end, which the loss of a mere checkpoint would make void. */
     public CompletableFuture<LogSpan> spanOfOffsets(TopicPartition partition) {
         return call(() -> driver.engine.queries().spanOfOffsets(partition));
+    }
+
+    /** Like {@link #spanOfOffsets}, with the bytes that the partition keeps. */
+    public CompletableFuture<PartitionSize> sizeOf(TopicPartition partition) {
+        return call(() -> driver.engine.queries().sizeOf(partition));
     }
 
     /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
@@ -415,7 +421,7 @@ public final class TallyClient implements AutoCloseable {
 
     /** Whether the calling thread may wait. A client's thread may not, as it does the work that would be waited for. */
     boolean mayBlock() {
-        return !runtime.isOwnThread();
+        return !driver.isOwnThread() && !runtime.isOwnThread();
     }
 
     private void requireOpen() {
