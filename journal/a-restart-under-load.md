@@ -45,3 +45,24 @@ Each row is one restart on those twelve cores. It gives the seconds until a quor
 | No profiling while the second compiler has a queue (`Tier3DelayOn=0`) | 4.1, 9.8 | |
 
 One run with nine restarts at 25,000 a second, on an idle machine of 32 cores with a busy host, was spoiled: they were 13 s apart, the backlogs overlapped, and 59,649 messages timed out. In its first restart a quorum was current after 2.8 s, and all were served after 10.7 s.
+
+At 1,000 a second on twenty shared cores, and with only the first compiler, a quorum was current after 2.1 s and all were served after 3.1 s. So no timer sets the longer times above.
+
+## The promise check's waits
+
+Its nodes start without the cache, on a share of eight cores. In the records that were read, a restart took them 8 to 25 s, and that is most of its long waits. One other was [NEW-CLIENT-103](bugs/bug-new-client-103.md).
+The records of the seventh check, with its 27 s in `liars`, were not read. The option `prompt=1` gives the nodes the cache, and lowers the limits to 10 and 30 s. Only one scenario has been run with it.
+
+| Scenario and seed | Cores, all shared | Longest wait | Verdict |
+|---|---|---|---|
+| `clocks` 21992, before these changes | Not recorded | 35.0 s | Held |
+| The same now, with `prompt=1` | At least 20 | 5.0 s | Held |
+| `recovery` 17239 | 5 | 25.3 s | **Failed:** `PATIENT_PUBLISHER_GOT_KAFKA(kafka:kafka)=2605`, with the error of NEW-KAFKA-70 |
+
+That last run was crowded on purpose, to bring back [the stall of 90 s](the-fifth-promise-check.md#what-failed). It did not come: the five nodes took 13 s to start, and after the second recovery every partition had a leader 10 s later.
+So the stall is neither explained nor ruled out. One lead is that `Shortage` lets a node step down even when only a quorum is up, which also turns the joint view change off. No node stepped down in this run.
+
+## Not done
+
+- A returning member's fetching is paced by bytes (`CatchUpThrottle`), and its peers' answers by time (`PeerReadPool`). Its own CPU has no share.
+- TLS sessions are [still not resumed](a-start-on-one-connection.md#resumed-sessions). In a crowd, TLS itself is 40% of the handshake thread's time. The check of the claim, which a resumed session needs too, is a third.
