@@ -104,12 +104,10 @@ final class RequestRouter implements RequestHandler {
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
+            // A client asks only every few minutes whether a topic has grown.
             case MetadataRequest metadata ->
-                shared.newTopics
-                        .createMissing(metadata, memory.user())
-
-                        // A client asks only every few minutes whether a topic has grown.
-                        .thenCompose(_ -> app.refreshIfDue())
+                app.refreshIfDue()
+                        .thenCompose(_ -> shared.newTopics.createMissing(metadata, memory.user()))
                         .thenCompose(_ -> clusterFor(software))
                         .thenCompose(shown -> shown.metadata(app, metadata))
                         .thenApply(this::inTheClientsOrder);
@@ -149,9 +147,7 @@ final class RequestRouter implements RequestHandler {
                 .thenApply(holder -> ClusterMetadata.shownTo(
                         software,
                         holder,
-                        Stream.concat(
-                                        Stream.of(peers.own()).filter(_ -> !shared.claim.isCutOff()),
-                                        peers.running().stream())
+                        Stream.concat(Stream.of(peers.own()), peers.listed().stream())
                                 .toList()));
     }
 
