@@ -46,13 +46,14 @@ The misses, and what is known of their causes:
 - **CPU.** Before the second change, a quarter of the uploaders' time was hashing and over a fifth the kernel's copying. The compilers and freeing files come on top. With 6,000 partitions and uploads every 5 to 20 s it is 16 to 34 µs a message,
   because segments are small and their batches are read one by one from the journal. The usual five minutes were not measured under load.
 - **One subscriber.** It used 6.4 CPU seconds a GB itself, and the node 5.8. The run of 20 GB over 6,000 partitions did not finish in the 220 s that it was given.
+- **The index.** The benchmark has all history on the disk first, and ends before RocksDB has compacted the deleted entries away. A long run was not made.
 - **The live p99 during a return.** The host was starved, the tamperer began at the same time, and there was no run without cold history beside it. So the cause is not known.
 
 ## Not done
 
 - **The `tally history` server.** Readers would have to be sent there, which needs an identity that the node's key delegates, a message for the redirect, and a second place that enforces rights and revocations.
   A server behind the node needs none of that, but the node would still receive, check and encrypt every byte.
-- A node's heap and restart with 3 and with 30 days, and a rebuild with ten times the history, were not compared. The node keeps nothing for a segment, and a rebuild reads one object for each partition.
+- A rebuild with ten times the history was not tried. It reads one object for each partition, however many there are.
 - A reader gets no block ahead of time, and nothing was measured against a distant bucket.
 - After a restart each partition's last segment is read back once more, since its last block is still on the disk.
 - A name that lies far beyond a log's head keeps that partition from writing resume points until it is deleted.
