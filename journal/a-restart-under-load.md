@@ -30,6 +30,9 @@ Of `main`'s 1.4 s, the replay took 0.31, the state file 0.14, and loading two na
 
 With all these, a command that publishes one line takes 1.03 s of CPU, against 3.72 s at fd4d0370, which is 28%. On the clock it is 1.00 s against 3.11. Those are medians of nine runs in turn on a busy machine.
 
+At 7,500 a second on those twelve cores, a quorum is now current after 3.5 and 3.3 s, and every subscriber is served after 10.6 and 8.8 s. A restart without the cache, between those two, took 5.3 and 10.3 s. Before any change it was 5.4 and 11.6 s.
+So the start is 2 s shorter, and the gain in service is no larger than the noise.
+
 ## What lost
 
 JDK 25's cache can hold method profiles, so that hot code is compiled sooner. [The patch](profiles-in-the-start-cache.patch) rehearses 60,000 messages to get them. That makes the cache take 85 s of CPU instead of 22, and gained nothing clear.
