@@ -22,7 +22,7 @@ A subscriber could have made receipts from the ranges that it verifies. But a ra
 To pause single partitions was not built: the library drops what it has fetched for a paused one, so a slow consumer's backlog would be read up to three times.
 Instead the partitions that are behind move to a second subscriber, at their last chain hash, and only that one is paused. A connection that is behind everywhere or nowhere keeps one.
 
-A librdkafka consumer read 140 MB at 5 MB a second, and 20 live records, on shared and busy cores. The slowest took 5.8 s before, 0.6 s after, and 0.4 s with Kafka's own broker.
+A librdkafka consumer read 140 MB at 5 MB a second, and 20 live records, on shared and busy cores. The slowest took 5.8 s before, 0.6 s after, and 0.4 s with Kafka's own broker. Two more pairs gave the same two figures. The remaining difference was not traced.
 
 ## A group of nodes that is down
 
