@@ -2,7 +2,7 @@
 
 **Problem.** With [waves](waves.md), `peak` at 50,000 messages a second has a median of 19 ms and a p99 of 37. Waiting for a wave explains only 4 ms of that difference. The aim is a p99 of 27.
 
-**Outcome.** A phase lock and an earlier start for relays take 1 to 3 ms off the p99. Writing ahead takes up to 1.5 ms off the median. **The aim is still missed.**
+**Outcome.** A phase lock and an earlier start for relays halve the share of relays that miss their wave. The p99 fell by 1 to 3 ms, which is within the noise. Writing ahead shortens a wave by 0.6 ms. **The aim is still missed.**
 
 Unless stated, figures are from single runs on an idle machine of 32 cores, in memory. `peak` ran at 50,000 a second with a tenth of the clients and shared checks, and `firehose` at 100,000.
 All nodes changed their settings every 2 s, so the rows of one table saw the same machine, for 6 to 10 s each. A cell has a typical second's p50 and p99 in ms. Two settings that should be alike differed by up to 0.6 and 3.7 ms, so the share of late relays is the surer guide.
@@ -50,6 +50,9 @@ The other order gained nothing on loopback, and was taken back.
 Early syncs won in memory and lost on a disk. So the product packs and writes those batches as the first part of the coming frame, and does not sync them. It is only a hint to the store: the flush still carries every record,
 and the frame has no header until then. An archive pass or a new segment in between makes the store begin the frame again.
 
+In `firehose`, on a busy host, the PREPAREs' sync then took 0.7 ms and not 1.3, and a bundle was certified after 9.0 ms and not 9.6. **The clients saw no gain in that run:** 20.9 and 38.0 against 20.6 and 36.2, with 6% more CPU in its six seconds.
+Steps of 48 KiB were no better. This form has not been timed in `peak` or on a disk. `power-cuts.yaml` ran once with it, on a disk, and the checker found no violation in 291,834 messages.
+
 ## Other things that were tried
 
 | Idea | Result |
@@ -57,6 +60,7 @@ and the frame has no header until then. An archive pass or a new segment in betw
 | An interval of 4 ms in `firehose` | 15.9 and 26.8 against 18.2 and 32.1, for 40% more CPU. `paceMicros` allows it. |
 | No stretching of the interval under load | No difference in `peak` or `firehose`. |
 | Scheduler slices of 0.3 ms for the threads on a wave's path, by `sched_setattr` | 17.6 and 31.1 against 18.0 and 31.7 in `firehose`. That is not worth a system call of our own. |
+| Two threads to send proposals and not one ([the patch](several-sending-threads.patch)) | In `firehose` a peer had read a proposal after 1.2 ms against 1.3, in separate runs. |
 | Six threads for proposals and not two | 17.3 and 30.4 against 18.3 and 32.4 in `firehose`, but in separate runs, and the host was calmer. |
 | In `peak-wan` at 25,000, an interval of 4 ms and votes that wait for nothing | 120.6 and 140.3 against 120.6 and 137.7, for 18% more CPU. A first form of the lock cost 2 to 4 ms there, probably because it timed relays by 8 ms where waves came every 5. That was mended, and not measured again. |
 | Other JVM options on each node of one run, at 6,250 a second on 12 cores: the usual inlining, a depth of 15 alone, the parallel collector, or lower thresholds for compiling | Each lay between the two controls, which were 8% apart. Nearly three fifths of that node's time are in the kernel and in native code. |
