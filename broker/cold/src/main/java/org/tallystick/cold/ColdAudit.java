@@ -22,12 +22,14 @@ final class ColdAudit {
 
     private final ColdParts parts;
     private final Function<Integer, SegmentUploader> uploaders;
+    private final StartKeeper starts;
     private final Queue<Integer> left = new ArrayDeque<>();
     private long pauseMillis;
 
     ColdAudit(ColdParts parts, Function<Integer, SegmentUploader> uploaders) {
         this.parts = parts;
         this.uploaders = uploaders;
+        starts = new StartKeeper(parts.store(), parts.bucket());
     }
 
     /** Returns how long to rest. A store that has lost something has probably lost more, so then it goes on at once. */
@@ -78,12 +80,16 @@ final class ColdAudit {
         Predicate<SegmentName> isExpired = name ->
                 name.lastHeight() <= trimmed || (name.recovery() < recovery && name.lastMillis() < trimmedMillis);
         var named = new HeightSet();
+        boolean isStartKept = false;
         SegmentName last = null;
         List<SegmentName> page;
         do {
             page = parts.bucket().namesAfter(partition, last == null ? "" : last.text(), NodeBucket.KEYS_PER_LISTING);
+            if (!isStartKept && page.stream().anyMatch(isExpired)) {
+                isStartKept = starts.keep(partition) >= trimmed;
+            }
             for (SegmentName name : page) {
-                if (isExpired.test(name)) {
+                if (isStartKept && isExpired.test(name)) {
                     parts.bucket().delete(name);
                     parts.counters().expiredSegments.increment();
                 } else {
@@ -95,6 +101,9 @@ final class ColdAudit {
         // It names publishers, and so must not outlast a topic that has been deleted or has fallen silent.
         if (last != null && named.isEmpty()) {
             parts.bucket().deleteResumePoint(partition);
+        }
+        if (!isStartKept) {
+            starts.renew(partition);
         }
         return named;
     }

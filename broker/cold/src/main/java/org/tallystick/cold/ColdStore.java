@@ -1,8 +1,12 @@
 package org.tallystick.cold;
 
 import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
+import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
 
@@ -12,6 +16,11 @@ public record ColdStore(ObjectStore objects, Seal seal, ColdSettings settings) i
     public void serveReadsOf(Store store, Seat seat) {
         store.localLog()
                 .readOnFrom(new ColdLog(new NodeBucket(this, seat, new ColdCounters(_ -> {})), store, settings));
+    }
+
+    /** For a recovery, after {@link #serveReadsOf}. See {@link LaterStarts#find}. */
+    public IntFunction<Optional<SuppliedRange>> laterStartsOf(Store store, Seat seat, Consumer<String> notes) {
+        return new LaterStarts(store, new NodeBucket(this, seat, new ColdCounters(_ -> {})), seat, notes)::find;
     }
 
     /** Tries all that the node will do with the store, on an object of its own. It leaves nothing behind. */

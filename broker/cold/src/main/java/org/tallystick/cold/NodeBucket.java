@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
 import org.tallystick.cold.segment.SegmentDirectory;
@@ -14,6 +15,8 @@ import org.tallystick.cold.segment.SegmentDraft;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.ColdReadException;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Seat;
@@ -25,7 +28,7 @@ final class NodeBucket {
     /** A segment that replaces a bad one ends less than a range beyond it, and so lies among the next so many names. */
     static final int MAX_CANDIDATES = Limits.MAX_RANGE_BATCHES + 16;
 
-    private static final int MAX_RESUME_POINT_BYTES = 2 * Limits.MAX_FRAME_BYTES;
+    private static final int MAX_POINT_BYTES = 2 * Limits.MAX_FRAME_BYTES;
     private static final ScopedValue<Boolean> MUST_NOT_WAIT = ScopedValue.newInstance();
 
     private interface Request<T> {
@@ -122,17 +125,45 @@ final class NodeBucket {
 
     /** Empty if there is no good one. */
     Optional<ResumePoint> resumePoint(int partition) throws IOException {
-        String key = resumeKeyOf(partition);
+        return sealed(partition, "the resume point", resumeKeyOf(partition), ResumePoint::read);
+    }
+
+    private <T> Optional<T> sealed(int partition, String what, String key, Function<ByteReader, T> read)
+            throws IOException {
         try {
-            return get(key, 0, MAX_RESUME_POINT_BYTES).map(bytes -> seal.open(key, bytes, ResumePoint::read));
+            return get(key, 0, MAX_POINT_BYTES).map(bytes -> seal.open(key, bytes, read));
         } catch (MalformedException e) {
-            counters.onFault(partition, "the resume point is of no use, because " + e.getMessage());
+            counters.onFault(partition, what + " is of no use, because " + e.getMessage());
             return Optional.empty();
         }
     }
 
     void deleteResumePoint(int partition) throws IOException {
         delete(resumeKeyOf(partition));
+    }
+
+    /** The names of the partition's stored trim points that sort after this one. */
+    List<String> startsAfter(int partition, String name) throws IOException {
+        String folder = startFolderOf(partition);
+        return request(() -> objects.list(folder, folder + name, KEYS_PER_LISTING)).stream()
+                .filter(key -> key.startsWith(folder))
+                .map(key -> key.substring(folder.length()))
+                .filter(StartName.FORM.asMatchPredicate())
+                .toList();
+    }
+
+    void putStart(int partition, String name, SuppliedRange start) throws IOException {
+        String key = startFolderOf(partition) + name;
+        store(key, seal.close(key, start.encode()));
+    }
+
+    /** Empty if there is no good one. */
+    Optional<SuppliedRange> start(int partition, String name) throws IOException {
+        return sealed(partition, "the trim point " + name, startFolderOf(partition) + name, SuppliedRange::read);
+    }
+
+    void deleteStart(int partition, String name) throws IOException {
+        delete(startFolderOf(partition) + name);
     }
 
     /** The stamp names the key that seals, so that a node with another key stops short of taking every object for damaged. */
@@ -222,6 +253,10 @@ final class NodeBucket {
 
     private String resumeKeyOf(int partition) {
         return folderOf(partition) + "resume";
+    }
+
+    private String startFolderOf(int partition) {
+        return prefix + "starts/" + HexFormat.of().toHexDigits(partition) + "/";
     }
 
     private String stampFolder() {

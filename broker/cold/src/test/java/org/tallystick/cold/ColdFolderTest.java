@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -151,7 +152,38 @@ class ColdFolderTest extends ColdHistoryContract {
             node.pass(KEEP_MILLIS);
         }
 
-        assertThat(objects.keys).singleElement().asString().contains("/seals/");
+        assertThat(objects.keys)
+                .satisfiesExactly(
+                        key -> assertThat(key).contains("/seals/"),
+                        key -> assertThat(key).endsWith(StartName.ofOwn(node.store, PARTITION)));
+    }
+
+    @Test
+    void noSegmentIsDeletedUntilItsTrimPointHasBeenReadBack() {
+        grow(4, Retention.DEFAULT);
+        goCold();
+        List<String> segments = objects.segments();
+        objects.spoilsUploads = true;
+
+        grow(1, new Retention(Retention.UNLIMITED, 1_000_000));
+
+        assertThat(objects.segments()).containsAll(segments);
+        objects.spoilsUploads = false;
+        node.pass(UPLOAD_MILLIS);
+        assertThat(objects.segments()).doesNotContain(segments.getFirst());
+    }
+
+    @Test
+    void anOutageDoesNotStopARecoveryAndIsNotedOnce() {
+        var notes = new ArrayList<String>();
+        var starts = new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
+                .laterStartsOf(node.store, log.seat(), notes::add);
+        objects.isDown = true;
+
+        assertThat(starts.apply(PARTITION)).isEmpty();
+        assertThat(starts.apply(PARTITION + 1)).isEmpty();
+
+        assertThat(notes).singleElement().asString().contains("it is down", "run this command again");
     }
 
     @Test

@@ -101,7 +101,8 @@ class LostDecisionsTest {
                 List.of(stored(LOG), stored(PARTITION)),
                 JournalRecord.RecoveryStatus.NONE);
         int member = SURVIVORS.getFirst();
-        var stopped = new StoppedReplica(new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory());
+        var stopped = new StoppedReplica(
+                new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory(), _ -> Optional.empty());
         var planner = new RecoveryPlanner(group.roster, 0, 1);
 
         planner.addReport(member, stopped.report(1, group.signingKeyOf(member), group.wallMillis()));
@@ -130,7 +131,8 @@ class LostDecisionsTest {
                 List.of(stored(LOG), stored(PARTITION), stored(intact)),
                 JournalRecord.RecoveryStatus.NONE);
         int member = SURVIVORS.getFirst();
-        var stopped = new StoppedReplica(new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory());
+        var stopped = new StoppedReplica(
+                new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory(), _ -> Optional.empty());
         RecoveryPlanner planner = plannerWith(Map.of());
         damaged.add(PARTITION);
 

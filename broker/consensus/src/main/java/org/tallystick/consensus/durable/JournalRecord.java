@@ -75,7 +75,7 @@ public sealed interface JournalRecord {
 
     /**
      * The partition jumps to a trim point above its certified height. All that it had up to there is dropped. A range that
-     * follows the trim point is held and certified in the same flush.
+     * follows the trim point is held and certified in the same flush. One below that height only moves the log's start up.
      */
     record Skipped(LogStart start) implements JournalRecord {}
 

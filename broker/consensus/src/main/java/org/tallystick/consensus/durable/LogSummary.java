@@ -116,6 +116,15 @@ public final class LogSummary implements Encodable {
         return summary;
     }
 
+    /** Drops the marks up to a certified trim point, which may lie above any that this log's own checkpoints state. */
+    public void trimTo(Snapshot start, boolean isAboveTheLogs) {
+        lacksMarks = isAboveTheLogs;
+        trimPoints.trimTo(start);
+        retained.trimTo(start.height());
+        retainedByApps.trimTo(start.height());
+        onMarksChanged();
+    }
+
     public LogSummary copy() {
         var copy = new LogSummary(history.copy(), trimPoints.copy(), retained.copy(), totalBytes);
         copy.retainedByApps = retainedByApps.copy();
@@ -278,11 +287,7 @@ public final class LogSummary implements Encodable {
                     checkpoint.retention().forThinning(),
                     agesInStrides ? Ageing.spareMillis(checkpoint.retention()) : 0);
         }
-        lacksMarks = lacksMarks && checkpoint.start().height() < start().height();
-        trimPoints.trimTo(checkpoint.start());
-        retained.trimTo(checkpoint.start().height());
-        retainedByApps.trimTo(checkpoint.start().height());
-        onMarksChanged();
+        trimTo(checkpoint.start(), lacksMarks && checkpoint.start().height() < start().height());
         uncoveredBytes = 0;
         uncoveredSinceMillis = 0;
         steppedMillis = 0;

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallystick.cold.ColdStore;
@@ -244,7 +245,12 @@ public final class NodeRecovery {
                 store.awaitRoom();
                 store.appendAndSync(records);
             };
-            return step.takeOn(new StoppedReplica(seat, stateOf.apply(store), journal, store));
+            return step.takeOn(new StoppedReplica(
+                    seat,
+                    stateOf.apply(store),
+                    journal,
+                    store,
+                    cold == null ? _ -> Optional.empty() : cold.laterStartsOf(store, seat, notes)));
         } catch (StorageException | RecoveryRefusedException e) {
             throw new ConfigException(String.valueOf(e.getMessage()), e);
         } catch (DamagedHistoryException e) {

@@ -189,12 +189,18 @@ final class JournalState {
     private void skip(LogStart start) {
         int id = start.snapshot().head().partition();
         PartitionState partition = partition(id);
-        if (start.snapshot().height() > partition.log.height() && id != Catalog.GOVERNANCE_PARTITION) {
-            Snapshot startBefore = partition.log.summary().start();
+        if (id == Catalog.GOVERNANCE_PARTITION) {
+            return;
+        }
+        long height = start.snapshot().height();
+        Snapshot startBefore = partition.log.summary().start();
+        if (height > partition.log.height()) {
             partition.log.skipTo(start);
             partition.dropSettled();
-            noteTrim(startBefore, partition);
+        } else if (height > startBefore.height() && height < partition.log.height()) {
+            partition.log.trimTo(start);
         }
+        noteTrim(startBefore, partition);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes.

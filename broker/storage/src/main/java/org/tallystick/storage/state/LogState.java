@@ -189,6 +189,12 @@ final class LogState {
         jumpTo(LogBounds.at(start));
     }
 
+    /** Leaves it as if it had jumped to that trim point, and then fetched the batches that it has above. */
+    void trimTo(LogStart later) {
+        summary.trimTo(later.snapshot(), true);
+        setBounds(new LogBounds(later.snapshot().head(), head(), skippedTo, 0, later.trim()));
+    }
+
     void resumeAt(ResumePoint point) {
         summary = point.summary().copy();
         sequences = new SequenceTable(point.sequences(), 1);

@@ -1,6 +1,10 @@
 package org.tallystick.simulator.invariant;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -25,6 +29,7 @@ final class RetentionAudit {
     private final World world;
     private final MessageRecord messageRecord;
     private final SimulatedMembers founders;
+    private final Map<ChainHead, Set<String>> jumpers = new HashMap<>();
     private Catalog catalog;
     private long leastDateErrorMillis;
     private long greatestDateErrorMillis;
@@ -87,6 +92,7 @@ final class RetentionAudit {
 
     /** The snapshot itself was checked when its checkpoint was certified. */
     void onJump(String member, LogStart start) {
+        jumpers.computeIfAbsent(start.snapshot().head(), _ -> new HashSet<>()).add(member);
         Invariant.CHECKPOINTS_ARE_TRUE.require(
                 new SequenceTable(start.sequences())
                         .root()
@@ -121,7 +127,8 @@ final class RetentionAudit {
                 .trimPoint(checkpoint.partition(), before.size())
                 .map(ChainHead::height)
                 .orElse(0L);
-        if (youngest < droppedBefore) {
+        // So was a trim point that honest nodes have jumped to. The log may take it over if a recovery has lost its checkpoint.
+        if (youngest < droppedBefore || jumpers.getOrDefault(before.get(trimHeight - 1).head(), Set.of()).size() >= founders.quorum() - founders.maxFaulty()) {
             return;
         }
         Batch dropped = before.get(youngest);

@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.cold.ColdStore;
@@ -29,6 +30,10 @@ public final class SimulatedBucket implements ObjectStore {
 
     private final World world;
     private final ColdSettings settings;
+
+    /** What it would hold if it had never failed. */
+    private final TreeMap<String, byte[]> unspoilt = new TreeMap<>();
+
     private TreeMap<String, byte[]> objects = new TreeMap<>();
     private State state = State.SOUND;
     private boolean hasBeenDown;
@@ -70,14 +75,18 @@ public final class SimulatedBucket implements ObjectStore {
         return () -> objects = new TreeMap<>(copy);
     }
 
-    /** Returns what puts today's objects back, as a bucket with versions can. Later ones stay. */
-    Runnable keepVersions() {
-        var copy = new TreeMap<>(objects);
-        return () -> objects.putAll(copy);
+    /** Returns what undoes the rot in all that a backup of this moment relies on. What the node has deleted stays deleted. */
+    Runnable menderForABackup() {
+        Set<String> present = Set.copyOf(unspoilt.keySet());
+        return () -> unspoilt.forEach((key, bytes) -> {
+            if (present.contains(key) || key.contains("/starts/")) {
+                objects.put(key, bytes);
+            }
+        });
     }
 
-    void loseAll() {
-        objects.clear();
+    void mend() {
+        objects.putAll(unspoilt);
     }
 
     /** Loses, cuts or alters about this share of its objects. */
@@ -106,6 +115,7 @@ public final class SimulatedBucket implements ObjectStore {
     public void put(String key, byte[] bytes) throws IOException {
         refuseIf(state == State.DOWN || state == State.FULL);
         objects.put(key, bytes);
+        unspoilt.put(key, bytes);
         if (state == State.SPOILING) {
             hasSpoilt = true;
             spoil(key);
@@ -133,6 +143,7 @@ public final class SimulatedBucket implements ObjectStore {
     public void delete(String key) throws IOException {
         refuseIf(state == State.DOWN);
         objects.remove(key);
+        unspoilt.remove(key);
         world.coverage().count(Milestone.COLD_SEGMENT_EXPIRED);
     }
 

@@ -14,6 +14,7 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Seat;
@@ -83,18 +84,31 @@ public final class SimulatedMachine {
         Store store = storage.openStore(Runnable::run, _ -> {});
         SimulatedBucket bucket = storage.bucket();
         if (bucket != null) {
-            // The tool fails while the object store is down, and its operator runs it again afterwards.
-            bucket.endOutage();
             bucket.open().serveReadsOf(store, seat);
         }
         RecoveredState recovered = store.recovered();
         storage.onRecovered(recovered);
         try {
             var seatNow = new Seat(storage.roster(), group(), member());
-            return tool.apply(new StoppedReplica(seatNow, recovered, records -> storage.append(store, records), store));
+            return tool.apply(new StoppedReplica(
+                    seatNow,
+                    recovered,
+                    records -> storage.append(store, records),
+                    store,
+                    partition -> laterStartOf(partition, store, seatNow)));
         } finally {
             storage.crash(true);
         }
+    }
+
+    /** Supplying and enacting ask the operator to wait for an object store that is down. A report must do without it. */
+    private Optional<SuppliedRange> laterStartOf(int partition, Store store, Seat seatNow) {
+        SimulatedBucket bucket = storage.bucket();
+        if (bucket == null) {
+            return Optional.empty();
+        }
+        bucket.endOutage();
+        return bucket.open().laterStartsOf(store, seatNow, _ -> {}).apply(partition);
     }
 
     /** The same, but the power may fail in the midst of the tool's writing. Returns whether it has. */

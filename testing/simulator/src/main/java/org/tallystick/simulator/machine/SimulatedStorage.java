@@ -37,7 +37,7 @@ public final class SimulatedStorage {
 
         private final Roster roster;
         private final List<ProvenOffence> evidence;
-        private Runnable putObjectsBack = () -> {};
+        private Runnable mendBucket = () -> {};
 
         private Backup(SimulatedDisk disk, SimulatedIndex index, Roster roster, List<ProvenOffence> evidence) {
             this.roster = roster;
@@ -273,7 +273,7 @@ public final class SimulatedStorage {
     public Backup backUp() {
         var backup = new Backup(disk, index, roster, evidence);
         if (bucket != null) {
-            backup.putObjectsBack = bucket.keepVersions();
+            backup.mendBucket = bucket.menderForABackup();
         }
         return backup;
     }
@@ -291,16 +291,15 @@ public final class SimulatedStorage {
     /** Like {@link #wipe}, but with or without a witness. Without one the node hears too few surveys to vote before a recovery. */
     public void loseAll() {
         force(empty(), Accident.WIPED_DISK);
-        // No recovery here reads what has rotted, so a rotten object store goes as a rotten disk does.
+        // No recovery here reads what has rotted, so the object store's rot goes with the disk's.
         if (bucket != null && isRotten) {
-            bucket.loseAll();
+            bucket.mend();
         }
     }
 
-    /** A backup for a recovery includes the cold history that its folder relies on, as the guide says. */
     public void loseAllSince(Backup backup) {
         force(backup, Accident.ROLLED_BACK_DISK);
-        backup.putObjectsBack.run();
+        backup.mendBucket.run();
     }
 
     private void force(Backup backup, Accident accident) {
