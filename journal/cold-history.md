@@ -27,9 +27,8 @@
 - With every object of a store spoilt, the scrub found them at its usual pace, one by one. It now hurries after a find.
 - Two runs of three groups used up the simulator's events, of which cold history had 4%. The last check waited for the groups one after another, and now watches them side by side.
 - A recovery read a restored folder whose store had lost objects, and then one whose store was down. The real command reports both and goes on, but the simulator's recoveries assume that nothing they read has rotted.
-  It now treats a rotten store as it does a rotten disk, and waits out an outage.
-- Thinking that seed through showed a real limit. A backup of the folder has an old trim point, and the store has since deleted what follows it, so a recovery gets nothing of such a partition from that backup.
-  The guide therefore asks for versions of deleted objects. The better answer is for `supply` to jump to a later trim point that it finds in the store.
+  It now undoes a store's rot when it replaces the disk, and waits out an outage before it supplies or enacts.
+- Thinking that seed through showed that [a recovery could not use an older backup](bugs/backup-older-than-cold-history.md). The first answer was to ask operators for versions of deleted objects. The store now keeps the trim point instead.
 
 ## Speed
 

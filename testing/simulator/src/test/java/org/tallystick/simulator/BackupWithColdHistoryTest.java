@@ -45,8 +45,8 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
 
         recoverFromBackups(restored);
 
-        assertThat(readOnlyAt(CUSTOMS).texts()).containsSequence(unexpired).endsWith("after");
-        assertThat(readOnlyAt(INSURER).texts()).containsSequence(unexpired).endsWith("after");
+        assertThat(readOnlyAt(CUSTOMS).texts()).isEqualTo(unexpired);
+        assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
         assertThatTrimmingGoesOn();
     }
 
@@ -59,6 +59,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
 
         recoverFromBackups(restored);
 
+        publishAndCool(1);
         assertThat(readOnlyAt(INSURER).nextOffset(0)).isGreaterThan(expired);
         assertThatTrimmingGoesOn();
     }
@@ -79,7 +80,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     private void publishAndCool(int count) {
         var publisher = exchange.publisherAt(CUSTOMS, true);
         for (int i = 0; i < count; i++) {
-            sent.add("message " + sent.size());
+            sent.add("message of " + nowMicros());
             exchange.runUntil(publisher.publish(topic, 0, sent.getLast(), MESSAGE_BYTES)::isAcknowledged);
             exchange.runFor(SECOND / 4);
         }
@@ -103,8 +104,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         all.forEach(attempt::enact);
         attempt.onEnactedEverywhere();
         all.forEach(SimulatedMachine::start);
-        sent.add("after");
-        exchange.runUntil(exchange.publisherAt(CUSTOMS, true).publish(topic, 0, "after", 10)::isAcknowledged);
+        sent.subList(backedUp, sent.size()).clear();
         exchange.runUntilCaughtUp(all);
     }
 

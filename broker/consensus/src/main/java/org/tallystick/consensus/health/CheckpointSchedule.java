@@ -13,6 +13,7 @@ import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {
@@ -88,7 +89,11 @@ public final class CheckpointSchedule {
         long lastMillis = partition.chain.lastCheckpointMillis();
         boolean hasAbandoned =
                 times.abandonedAt != Clock.NEVER && env.since(times.abandonedAt) > Timings.LONGEST_DELAY_MICROS;
-        if ((hasAbandoned || partition.isLockedBelowItsHead()) && times.wantedMillis <= lastMillis) {
+        // Readers refuse the proof of a trim point if a recovery has lost it, and an idle partition would make no other.
+        boolean needsTrimProof = partition.chain.lacksMarks()
+                && LeaderSchedule.recoveryOf(partition.view()) > 0
+                && lacksNoDecision.getAsBoolean();
+        if ((hasAbandoned || needsTrimProof || partition.isLockedBelowItsHead()) && times.wantedMillis <= lastMillis) {
             // A liar may have dated the last one ahead.
             times.wantedMillis = Math.max(env.wallMillis(), lastMillis + 1);
         }
