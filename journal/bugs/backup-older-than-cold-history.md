@@ -23,9 +23,10 @@ To supply from any checkpoint that survives would have needed no new object. But
 It now undoes only rot, and reports run during outages. `RetentionAudit` lets the log take over a trim point to which q − f honest nodes have jumped, as the protocol always has.
 
 **Cost.** A trimmed partition keeps one more object, and has one more listing an hour. `supply` and `enact` list once for each partition.
+In a group that has ever recovered, a node that catches up from a trim point may cause one more checkpoint there.
 
 **Limits,** from reading the code. None has a test.
 
-- A restored node keeps its older start if it only follows the recovery, or if its stored trim point lies beyond its end and a peer's does not. It cannot serve the hole, and may refuse its peers' checkpoints, until the log has been trimmed past it.
+- A restored node keeps its older start if it only follows the recovery, or if its stored trim point lies beyond its end and a peer's does not. It cannot serve the hole, and may refuse its peers' checkpoints, until the log has been trimmed past it. More than f such nodes could stall the partition.
 - If the trim point is exactly a lone backup's head, a lock of that backup which outranks the stored range is listed as a loss.
 - A trim point from after a change of the roster is of no use if the members go back to the roster before it.
