@@ -229,7 +229,7 @@ public final class Replica {
         checkpointSchedule =
                 new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
-        jointChanges = new JointChanges(env, core, peers, pacemaker);
+        jointChanges = new JointChanges(env, core, peers, pacemaker, waves);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 

@@ -10,6 +10,9 @@ import org.tallystick.consensus.env.Timings;
 /**
  * Changes the views of many partitions together, so that no message has to wait for its own: all those of a leader that the group has
  * given up, and all that this node must renew after its restart. Progress does not rest on it (P8). See journal/the-joint-view-change.md.
+ *
+ * <p>Under load it takes only a few at a time, since other leaders' votes would wait behind a burst. A partition in which work waits does
+ * not wait for its turn. See journal/work-moves-first.md.
  */
 public final class JointChanges {
     /** So many changes of its own, and its peers' too, get the code compiled. Fewer partitions are soon moved without that. */
@@ -17,27 +20,43 @@ public final class JointChanges {
 
     private static final int LEAST_PARTITIONS_TO_REHEARSE = 1_000;
 
+    private static final int CHANGES_PER_TICK = 2_048;
+
+    /** A change that any member asks for is made by all, so the group's pace is up to n times this. */
+    private static final int CHANGES_PER_TICK_UNDER_LOAD = 8;
+
+    /** Repeating a height takes no asks, and leads to no journal record. */
+    private static final int REPEATS_PER_CHANGE = 4;
+
     private final Environment env;
     private final Core core;
     private final Peers peers;
     private final Pacemaker pacemaker;
+    private final Waves waves;
+    private final PartitionSweep changes;
+    private final PartitionSweep repeats;
 
     // By member: when it was last told of the views that it may have missed, and how often it has needed that.
     private final long[] toldAt;
     private final Relapses[] returns;
 
-    // One bit for each member. The last look found partitions that those of the second lead.
+    // One bit for each member. The operator has yet to be told of those of the second.
     private long givenUp;
-    private long leadersLeft;
+    private long unreported;
 
-    private long nextLookAt = Clock.NEVER;
+    private long steppedAt = Clock.NEVER;
+    private long lookedAt = Clock.NEVER;
+    private boolean hasAsked;
     private int rehearsalsLeft;
 
-    public JointChanges(Environment env, Core core, Peers peers, Pacemaker pacemaker) {
+    public JointChanges(Environment env, Core core, Peers peers, Pacemaker pacemaker, Waves waves) {
         this.env = env;
         this.core = core;
         this.peers = peers;
         this.pacemaker = pacemaker;
+        this.waves = waves;
+        changes = new PartitionSweep(core.partitions().all());
+        repeats = new PartitionSweep(core.partitions().all());
         toldAt = new long[env.seat().size()];
         Arrays.fill(toldAt, Clock.NEVER);
         returns = new Relapses[env.seat().size()];
@@ -51,39 +70,46 @@ public final class JointChanges {
     /** Call it after {@link Peers#update}. */
     public void tick() {
         if (!peers.isCaughtUp() || !peers.isQuorumVoting()) {
-            nextLookAt = Clock.NEVER;
+            lookedAt = Clock.NEVER;
             return;
         }
         long newlyGivenUp = peers.givenUp() & ~givenUp;
         givenUp = peers.givenUp();
-        if (newlyGivenUp != 0 || env.now() >= nextLookAt) {
-            boolean isBusy = askForAll();
-            note(newlyGivenUp & leadersLeft);
-            nextLookAt = env.now() + (isBusy ? env.tuning().heartbeatMicros() : Timings.RETURN_STEP_MICROS);
+        unreported = givenUp & (unreported | newlyGivenUp);
+        long restMicros = hasAsked ? env.tuning().heartbeatMicros() : Timings.RETURN_STEP_MICROS;
+        if (newlyGivenUp != 0 || (!changes.isUnderWay() && env.since(lookedAt) >= restMicros)) {
+            lookedAt = env.now();
+            hasAsked = false;
+            changes.restart();
         }
-        tellThoseWhoReturn();
+        if (!repeats.isUnderWay() && takeReturns()) {
+            repeats.restart();
+        }
+        if (!waves.isBusy() || env.since(steppedAt) >= Timings.TICK_MICROS) {
+            steppedAt = env.now();
+            int most = waves.isBusy() ? CHANGES_PER_TICK_UNDER_LOAD : CHANGES_PER_TICK;
+            changes.advance(most, this::changeIfDue);
+            repeats.advance(REPEATS_PER_CHANGE * most, this::repeatIfUnused);
+        }
     }
 
-    /** Returns false if no partition needs a change. */
-    private boolean askForAll() {
-        boolean isBusy = false;
-        leadersLeft = 0;
-        for (Partition partition : core.partitions().all()) {
-            if ((givenUp >> partition.leader() & 1) != 0) {
-                if (partition.maySpeak() && pacemaker.leavesAtOnce(partition)) {
-                    pacemaker.leaveJointly(partition);
-                    leadersLeft |= 1L << partition.leader();
-                    isBusy = true;
-                }
-            } else if (partition.needsRenewal() && core.needsNoNewView(partition)) {
-                pacemaker.planJointly(partition, partition.view() + env.seat().size());
-                isBusy = true;
-            } else if (rehearsalsLeft > 0 && isFitForARehearsal(partition)) {
-                rehearsalsLeft--;
-                pacemaker.planJointly(partition, partition.view() + env.seat().size());
+    private boolean changeIfDue(Partition partition) {
+        if ((givenUp >> partition.leader() & 1) != 0) {
+            if (!partition.maySpeak() || !pacemaker.leavesAtOnce(partition)) {
+                return false;
             }
+            pacemaker.complain(partition);
+            reportOnce(peers.get(partition.leader()));
+        } else if (partition.needsRenewal() && core.needsNoNewView(partition)) {
+            pacemaker.planJointly(partition, partition.view() + env.seat().size());
+        } else if (rehearsalsLeft > 0 && isFitForARehearsal(partition)) {
+            rehearsalsLeft--;
+            pacemaker.planJointly(partition, partition.view() + env.seat().size());
+        } else {
+            return false;
         }
-        return isBusy;
+        hasAsked = true;
+        return true;
     }
 
     /** Nothing has been published there, so a renewal holds nobody up. */
@@ -96,23 +122,22 @@ public final class JointChanges {
                 && core.needsNoNewView(partition);
     }
 
-    private void note(long members) {
-        for (Peer peer : peers.others()) {
-            if ((members >> peer.member & 1) != 0) {
-                String reason = peers.isShunned(peer.member)
-                        ? "too many members accuse it"
-                        : peer.saysFit
-                                ? "it has been silent for " + env.since(peer.heardAt) / 1000 + " ms"
-                                : "it says that it cannot lead";
-                env.effects()
-                        .note("This node asks others to take over the partitions of "
-                                + core.epochs().roster().memberName(peer.member) + ": " + reason + ".");
-            }
+    private void reportOnce(Peer peer) {
+        if ((unreported >> peer.member & 1) != 0) {
+            unreported &= ~(1L << peer.member);
+            String reason = peers.isShunned(peer.member)
+                    ? "too many members accuse it"
+                    : peer.saysFit
+                            ? "it has been silent for " + env.since(peer.heardAt) / 1000 + " ms"
+                            : "it says that it cannot lead";
+            env.effects()
+                    .note("This node asks others to take over the partitions of "
+                            + core.epochs().roster().memberName(peer.member) + ": " + reason + ".");
         }
     }
 
-    /** Catching up shows a member the views that have a certificate. Of the others it would learn only once work waited there. */
-    private void tellThoseWhoReturn() {
+    /** True if a peer has come back that is to be told of the views which it may have missed. */
+    private boolean takeReturns() {
         boolean isDue = false;
         for (Peer peer : peers.others()) {
             int member = peer.member;
@@ -124,10 +149,15 @@ public final class JointChanges {
                 isDue = true;
             }
         }
-        if (isDue) {
-            core.partitions().all().stream()
-                    .filter(partition -> partition.view() > 0 && partition.awaitsFirstProposal())
-                    .forEach(core::repeatLockHeight);
+        return isDue;
+    }
+
+    /** Catching up shows a member the views that have a certificate. Of the others it would learn only once work waited there. */
+    private boolean repeatIfUnused(Partition partition) {
+        boolean isUnused = partition.view() > 0 && partition.awaitsFirstProposal();
+        if (isUnused) {
+            core.repeatLockHeight(partition);
         }
+        return isUnused;
     }
 }

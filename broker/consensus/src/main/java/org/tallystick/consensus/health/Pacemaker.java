@@ -80,9 +80,19 @@ public final class Pacemaker {
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
-        if (own == null || !own.blames() || env.since(own.at()) >= timeout.answerMicros()) {
+        if (own != null && own.blames() && env.since(own.at()) < timeout.answerMicros()) {
+            return;
+        }
+        if (isCheapToLeave(partition)) {
+            ask(partition, viewToComplainFor(partition), true);
+        } else {
             want(partition, viewToComplainFor(partition), true);
         }
+    }
+
+    /** True if all have given the leader up, and the next view needs no locks to be shown. Such a change need not queue. */
+    public boolean isCheapToLeave(Partition partition) {
+        return (peers.givenUp() >> partition.leader() & 1) != 0 && partition.isStarted() && core.needsNoNewView(partition);
     }
 
     private long viewToComplainFor(Partition partition) {
@@ -115,16 +125,7 @@ public final class Pacemaker {
         queue.onTick();
     }
 
-    /** Like {@link #complain}, for one of many partitions of a leader that all have given up. A change that is cheap need not queue. */
-    void leaveJointly(Partition partition) {
-        if (core.needsNoNewView(partition)) {
-            ask(partition, viewToComplainFor(partition), true);
-        } else {
-            complain(partition);
-        }
-    }
-
-    /** The same for {@link #plan}. */
+    /** Like {@link #plan}, for one of many partitions. A change that is cheap need not queue. */
     void planJointly(Partition partition, long view) {
         if (!core.needsNoNewView(partition)) {
             plan(partition, view);

@@ -41,6 +41,7 @@ public final class Peers {
     /** Bit m is set if member m was unfit at the last update, and this node was in a position to tell. */
     private long unfit;
 
+    private long givenUp;
     private long absent;
 
     /** True once the node is about to stop. See {@link ControlledShutdown}. */
@@ -271,6 +272,7 @@ public final class Peers {
             // One that only this node misses may still hear it, and need its votes.
             absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
         }
+        givenUp = plainlyUnfit() & unfit;
         if (absent != absentBefore) {
             env.effects().absent(absent);
         }
@@ -278,13 +280,17 @@ public final class Peers {
 
     /** One bit for each unfit member that the other honest ones find unfit too, so that asking to leave it is not in vain. */
     long givenUp() {
-        long givenUp = 0;
+        return givenUp;
+    }
+
+    private long plainlyUnfit() {
+        long members = 0;
         for (Peer peer : others) {
             boolean isPlain =
                     isMissedByAQuorum(peer) || isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
-            givenUp |= isPlain ? 1L << peer.member : 0;
+            members |= isPlain ? 1L << peer.member : 0;
         }
-        return givenUp & unfit;
+        return members;
     }
 
     public long unfit() {

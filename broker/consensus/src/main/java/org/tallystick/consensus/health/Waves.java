@@ -28,6 +28,7 @@ public final class Waves {
     private final LongSupplier intervalMicros;
     private long beganAt = Clock.NEVER;
     private long relayedAt = Clock.NEVER;
+    private long busyAt = Clock.NEVER;
 
     /** The time between the last two waves. */
     private long lastGapMicros = Long.MAX_VALUE;
@@ -68,11 +69,17 @@ public final class Waves {
     private void begin(long gapMicros) {
         long last = gapMicros < 2 * intervalMicros() ? leaders : 0;
         expected = Long.bitCount(last) >= BUSY_LEADERS ? last | previousLeaders : last & previousLeaders;
+        busyAt = Long.bitCount(last) >= BUSY_LEADERS ? clock.now() : busyAt;
         previousLeaders = last;
         leaders = 0;
         beganAt = clock.now();
         lastGapMicros = gapMicros;
         spreadMicros -= spreadMicros / 8;
+    }
+
+    /** True if waves of several leaders have lately followed each other without a pause. */
+    boolean isBusy() {
+        return clock.since(busyAt) < Timings.SILENCE_MICROS;
     }
 
     private long windowMicros() {

@@ -96,6 +96,9 @@ public final class RequestTimers {
         }
         boolean hasWork = times.hasBatchesToCome() || !backlog.isEmpty();
         watched.set(partition.index, hasWork);
+        if (hasWork && pacemaker.isCheapToLeave(partition) && pacemaker.leavesAtOnce(partition)) {
+            pacemaker.complain(partition);
+        }
         if (hasWork
                 && ((peers.unfit() >> partition.leader() & 1) != 0
                         || partition.needsRenewal()
