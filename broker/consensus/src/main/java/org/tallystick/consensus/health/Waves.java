@@ -2,6 +2,7 @@ package org.tallystick.consensus.health;
 
 import java.util.function.LongSupplier;
 import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Timings;
 
 /**
  * Keeps a group's leaders proposing at the same moment. One sync and one envelope then serve all their bundles in each round of votes,
