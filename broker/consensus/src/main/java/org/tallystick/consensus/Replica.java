@@ -205,7 +205,7 @@ public final class Replica {
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
-        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk, lostGovernance::isShown);
+        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk, () -> !hasTheDecisions(partitions.governanceHeight()));
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         var backlogs = new PerPartition<>(Backlog::new);
@@ -580,10 +580,11 @@ public final class Replica {
 
     /** False if it knows that the governance log up to this height leaves out decisions, which may have revoked an app. */
     private boolean mayJudgeRecords(Partition partition, long governanceHeight) {
-        return owedDecisions == null
-                ? !lostGovernance.isShown()
-                : partition.id == Catalog.GOVERNANCE_PARTITION
-                        || governanceHeight
+        return partition.id == Catalog.GOVERNANCE_PARTITION || hasTheDecisions(governanceHeight);
+    }
+
+    private boolean hasTheDecisions(long governanceHeight) {
+        return owedDecisions == null ? !lostGovernance.isShown() : governanceHeight
                                 >= owedDecisions.heightFromBeforeAbsence(
                                         core.recovery().enacted());
     }

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Relay;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Limits;
@@ -76,7 +75,6 @@ class FilledWindowTest {
     }
 
     @Test
-    @KnownBug("NEW-PROGRESS-15")
     void norWhereRoundsAreLong() {
         begin(SLOW_SYNC_MILLIS);
         flood();

@@ -11,7 +11,6 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Submission;
@@ -49,9 +48,8 @@ class LeaderThatOwesADecisionTest {
         assertThat(isAccusedOnceASliceComes()).isFalse();
     }
 
-    /** From then on it takes no slices, but still says that it is fit to lead. */
+    /** From then on it takes no slices, and says so. */
     @Test
-    @KnownBug("NEW-PROGRESS-21")
     void norAfterwards() {
         exchange.runFor(11 * SECOND);
 

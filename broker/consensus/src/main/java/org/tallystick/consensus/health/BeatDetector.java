@@ -93,13 +93,23 @@ final class BeatDetector {
         long byAQuorum = 0;
         for (long rest = missed; rest != 0; rest &= rest - 1) {
             long member = Long.lowestOneBit(rest);
-            int reports = 1;
-            for (Peer peer : usual.others()) {
-                reports += (peer.missed & member) != 0 && (missed >> peer.member & 1) == 0 ? 1 : 0;
-            }
-            byAQuorum |= reports >= env.seat().quorum() ? member : 0;
+            byAQuorum |= reportsOf(member) >= env.seat().quorum() ? member : 0;
         }
         return byAQuorum;
+    }
+
+    /** How many miss the member with this bit, given that this node does. */
+    private int reportsOf(long member) {
+        int reports = 1;
+        for (Peer peer : usual.others()) {
+            reports += (peer.missed & member) != 0 && (missed >> peer.member & 1) == 0 ? 1 : 0;
+        }
+        return reports;
+    }
+
+    /** True if this node misses it, and a quorum does not say so. */
+    boolean isMissedByFew(int member) {
+        return (missed >> member & 1) != 0 && reportsOf(1L << member) <= env.seat().maxFaulty();
     }
 
     /** True if the latest heartbeat has completed a quorum of reports, so that the next update should not wait. */

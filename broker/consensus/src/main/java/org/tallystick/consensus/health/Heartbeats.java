@@ -7,8 +7,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.PackedHeights;
@@ -27,9 +29,10 @@ public final class Heartbeats {
     private final Strain strain;
     private final DiskState disk;
     private final LaneQueues lanes;
-    private final BooleanSupplier isGovernanceLost;
+    private final BooleanSupplier lacksDecisions;
 
     private long number;
+    private long sentAt = Clock.NEVER;
     private boolean saidFit;
     private long saidAccused;
     private long saidMissed;
@@ -43,7 +46,7 @@ public final class Heartbeats {
             Strain strain,
             LaneQueues lanes,
             DiskState disk,
-            BooleanSupplier isGovernanceLost) {
+            BooleanSupplier lacksDecisions) {
         this.env = env;
         this.core = core;
         this.certified = certified;
@@ -51,7 +54,7 @@ public final class Heartbeats {
         this.strain = strain;
         this.disk = disk;
         this.lanes = lanes;
-        this.isGovernanceLost = isGovernanceLost;
+        this.lacksDecisions = lacksDecisions;
     }
 
     public void announce(Partition partition) {
@@ -67,7 +70,13 @@ public final class Heartbeats {
         return (peers.accused() & ~saidAccused) != 0
                 || (peers.beats.missed() & ~saidMissed) != 0
                 || saidFit != peers.claimsToBeFit()
+                || areHeightsAwaited()
                 || env.now() >= peers.beats.beatDueAt();
+    }
+
+    /** A peer that misses a leader which this node hears can get that leader's batches only by fetching them. */
+    private boolean areHeightsAwaited() {
+        return env.since(sentAt) >= Timings.TICK_MICROS && peers.beats.isAlerted() && certified.hasUnannounced();
     }
 
     /** A peer may be waiting for the signatures of a recovery, and asks for no survey while it hears this node. */
@@ -89,6 +98,7 @@ public final class Heartbeats {
         // A beat often follows a sync at once, when the strain is at its lowest.
         saidStrainMicros = Math.max(strain.micros(), isDue ? 0 : saidStrainMicros);
         number++;
+        sentAt = env.now();
         var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
         core.onSendingHeartbeat(number);
         boolean mayConfirm = core.ensureHeightSigned();
@@ -137,9 +147,9 @@ public final class Heartbeats {
         return peer.largeSurveyNumber > 0 && (heardNumber < peer.largeSurveyNumber || heardNumber > number);
     }
 
-    /** A node whose governance log is a lost branch takes no records either, so operators must not count on its vote. */
+    /** A node that lacks decisions of the governance log takes no records either, so nobody must count on it. */
     private boolean hasRoom() {
-        return disk.space() == DiskSpace.ENOUGH && !isGovernanceLost.getAsBoolean();
+        return disk.space() == DiskSpace.ENOUGH && !lacksDecisions.getAsBoolean();
     }
 
     /**

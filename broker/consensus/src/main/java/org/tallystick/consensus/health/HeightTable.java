@@ -30,6 +30,10 @@ public final class HeightTable {
         return byPartition.get(partition);
     }
 
+    boolean hasUnannounced() {
+        return !unannounced.isEmpty();
+    }
+
     List<Height> takeUnannounced() {
         long[] runs =
                 unannounced.keySet().stream().mapToLong(run -> run).sorted().toArray();

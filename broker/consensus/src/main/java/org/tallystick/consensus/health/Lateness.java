@@ -11,7 +11,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.Leaf;
 
 /**
- * The one measure of a leader: how long it has owed this replica something, a slice's certificate or a heartbeat, against the others.
+ * The one measure of a leader: how long it has owed this replica a slice's certificate, against the others.
  * Lateness beyond the allowance adds up to a debt, so a leader that stops is accused in a moment, and one that always drags a little
  * soon after. An accusation alone deposes nobody: see {@link Peers#isShunned}. Progress does not rest on any of this (P8).
  */
@@ -124,7 +124,9 @@ public final class Lateness {
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
             account.recent.age(elapsedMicros);
-            account.recent.add(latenessOf(peer, account.oldestSliceMicros));
+            // After this node's own pause every heartbeat is late, though a slice may wait for only one leader.
+            long heartbeatMicros = env.since(peer.heardAt) - env.tuning().heartbeatMicros();
+            account.recent.add(counted(account, Math.max(account.oldestSliceMicros, heartbeatMicros)));
         }
         long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
         long usualMicros = Math.max(2 * reached, usual.expectedMicros() / 2);
@@ -134,7 +136,7 @@ public final class Lateness {
         allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
-            long lateness = latenessOf(peer, account.isToBlame ? account.oldestSliceMicros : 0);
+            long lateness = account.isToBlame ? counted(account, account.oldestSliceMicros) : 0;
             long excess = Math.min(lateness, Timings.LONGEST_DELAY_MICROS) - allowanceMicros(peer.member);
             // It has been that late for no longer than the excess itself.
             long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
@@ -152,15 +154,8 @@ public final class Lateness {
         return env.since(account.sentencedUntil) < Timings.RELAPSE_MICROS;
     }
 
-    private long latenessOf(Peer peer, long sliceMicros) {
-        Account account = accounts[peer.member];
-        long owed = Math.max(env.since(peer.heardAt) - env.tuning().heartbeatMicros(), sliceMicros);
-        return Math.min(owed, env.since(Math.max(account.wokeAt, judgingSince)));
-    }
-
-    /** True if it is late and silent. Others will find the same by themselves, so no more accusers need be waited for. */
-    boolean isMissed(Peer peer) {
-        return accounts[peer.member].isLate && isQuiet(peer);
+    private long counted(Account account, long owedMicros) {
+        return Math.min(owedMicros, env.since(Math.max(account.wokeAt, judgingSince)));
     }
 
     /** More than f accuse it. If it keeps slices waiting here though it is heard and calls itself fit, it lies or cannot cope. */

@@ -9,6 +9,7 @@ import org.tallystick.consensus.core.ViewVotes;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.governance.Catalog;
 
 /** Decides when to ask for another view, and for which. The core counts the asks, and enters the view. */
 public final class Pacemaker {
@@ -51,8 +52,13 @@ public final class Pacemaker {
      */
     public boolean leavesAtOnce(Partition partition) {
         boolean isUnfit =
-                isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : !peers.isFit(partition.leader());
+                isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : isLeaderOfNoUse(partition);
         return isUnfit && isAnyMemberFit();
+    }
+
+    private boolean isLeaderOfNoUse(Partition partition) {
+        return !peers.isFit(partition.leader())
+                || (partition.id != Catalog.GOVERNANCE_PARTITION && peers.isAloneInRefusingRecords(partition.leader()));
     }
 
     /** If none is, each next leader would be left at once too, as fast as the network allows. So all are left to their timers. */

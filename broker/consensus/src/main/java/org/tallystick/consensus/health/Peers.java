@@ -38,7 +38,7 @@ public final class Peers {
     /** Bit m is set if more than f members accuse member m. */
     private long widelyAccused;
 
-    /** Bit m is set if member m was unfit at the last update, and this node was in a position to tell. */
+    /** Bit m is set if member m was unfit or unheard at the last update, and this node was in a position to tell. */
     private long unfit;
 
     private long givenUp;
@@ -154,12 +154,24 @@ public final class Peers {
         return !isShunned(member) && (member == env.self() ? isSelfFit : seemsFit(get(member)));
     }
 
+    /** True if it says that it takes no records, and the others could do without it. */
+    boolean isAloneInRefusingRecords(int member) {
+        return member != env.self()
+                && !get(member).hasRoom
+                && others.stream().filter(peer -> !peer.hasRoom).count() <= env.seat().maxFaulty();
+    }
+
+    /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
+    public long quorumSilenceMicros() {
+        return Math.max(0, env.since(quorumHeardAt) - 2 * env.tuning().heartbeatMicros());
+    }
+
     boolean claimsToBeFit() {
         return isSelfFit;
     }
 
     private boolean seemsFit(Peer peer) {
-        return !isMissedByAQuorum(peer) && !lateness.isMissed(peer) && mayBeVoting(peer.member);
+        return !isMissedByAQuorum(peer) && mayBeVoting(peer.member);
     }
 
     private boolean isMissedByAQuorum(Peer peer) {
@@ -196,13 +208,19 @@ public final class Peers {
 
     /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
     public boolean isLostOnlyHere(int member) {
-        return !isAlive(member) && (widelyAccused >> member & 1) == 0;
+        boolean isLost = !isAlive(member) || (isQuiet(member) && beats.isMissedByFew(member));
+        return isLost && (widelyAccused >> member & 1) == 0;
+    }
+
+    /** True if it has said that it does not hear this node. */
+    private boolean isDeaf(Peer peer) {
+        return peer.missesThisNode || peer.misses(env.self());
     }
 
     /** A third member that is in touch with both, if the link with this member seems dead in either direction. Otherwise the member itself. */
     public int detourTo(int member) {
         Peer target = get(member);
-        if (isAlive(member) ? target.missesThisNode : isLostOnlyHere(member)) {
+        if (isLostOnlyHere(member) || (isAlive(member) && isDeaf(target))) {
             for (int step = 0; step < others.size(); step++) {
                 Peer third = others.get((member + step) % others.size());
                 if (third.member != member && links(third, target)) {
@@ -215,7 +233,10 @@ public final class Peers {
 
     private boolean links(Peer third, Peer target) {
         return isFit(third.member)
-                && !third.missesThisNode
+                && !isQuiet(third.member)
+                && !isDeaf(third)
+                && !third.misses(target.member)
+                && !target.misses(third.member)
                 && !third.objectsTo(target.member)
                 && !target.objectsTo(third.member);
     }
@@ -237,6 +258,7 @@ public final class Peers {
         return standing == Standing.CURRENT
                 && peer.saysFit
                 && !peer.isLeaving()
+                && !isAloneInRefusingRecords(member)
                 && isFit(member)
                 && env.since(peer.wellSince) >= env.tuning().probationMicros();
     }
@@ -268,7 +290,7 @@ public final class Peers {
         absent = 0;
         unfit = 0;
         for (int member = 0; member < env.seat().size() && isCaughtUp(); member++) {
-            unfit |= isFit(member) ? 0 : 1L << member;
+            unfit |= isFit(member) && !isLostOnlyHere(member) ? 0 : 1L << member;
             // One that only this node misses may still hear it, and need its votes.
             absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
         }

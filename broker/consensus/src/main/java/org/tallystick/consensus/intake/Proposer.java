@@ -153,6 +153,7 @@ public final class Proposer {
     public void countWhatAwaitsRoom() {
         if (!core.hasRoomToPropose(windowBytes)) {
             ready.stream().filter(Partition::mayPropose).forEach(requests::includeInherited);
+            MemberTurns.reorder(ready, backlogs, env.seat().size());
         }
     }
 

@@ -179,7 +179,9 @@ public final class RequestTimers {
                 queue.wasStuck = queue.wasStuck || isStuck(queue);
                 boolean isDoubtful =
                         queue.wasStuck || lateness.ownsUpToStrain(leader) || pacemaker.hasLeaderLeft(queue.partition);
-                if (!isDoubtful || (doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT)) {
+                // Another member's slice may be behind any amount of that member's, which only the leader has.
+                boolean mayBeInAFlood = !queue.wasStuck && lateness.ownsUpToStrain(leader) && queue.first().issuer() != env.self();
+                if (!isDoubtful || (!mayBeInAFlood && doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT)) {
                     oldest = Math.max(oldest, waited);
                 } else if (!queue.wasStuck
                         && queue.first().isSigned()
@@ -272,7 +274,7 @@ public final class RequestTimers {
                 waited = Math.max(waited, chase(queue, period));
             }
         }
-        if (waited >= (pacemaker.leavesAtOnce(partition) ? 0 : 2 * period)) {
+        if (waited >= (pacemaker.leavesAtOnce(partition) ? 0 : 2 * period + peers.quorumSilenceMicros())) {
             pacemaker.complain(partition);
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);
