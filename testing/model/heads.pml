@@ -213,8 +213,8 @@ inline begin() {
 
 inline takeAStep() {
     if
-    /* Ordering.prepare */
-    :: v == me.view && maySpeak(r) && me.tip != 0 && (b == me.tip || b / 2 == me.tip) && height(b) > me.preparedHeight && !isSettled(r, b) ->
+    /* Ordering.prepare. Batches 4 and 5 are alike, so the first view leaves 5 alone. */
+    :: (b < 5 || v > 0) && v == me.view && maySpeak(r) && me.tip != 0 && (b == me.tip || b / 2 == me.tip) && height(b) > me.preparedHeight && !isSettled(r, b) ->
         printf("Replica %d votes PREPARE in view %d for batch %d.\n", r, v, b);
         me.tip = b;
         me.preparedHeight = height(b);
@@ -236,8 +236,8 @@ inline takeAStep() {
         oneLog = !(has(everCertified, 3) && everCertified != 1 << 3) && !(has(everCertified, 4) && has(everCertified, 5));
         assert(oneLog);
         milestone("certificate", hasLiar && v == VIEWS - 1 && height(b) == HEIGHTS)
-    /* Certification.adopt */
-    :: rank(v, b) > lockRank(r) && extends(b, me.certified) && isPrepared && !isBarred ->
+    /* Certification.adopt. Any other lock would only leave the liars fewer bases. */
+    :: (v >= me.view && me.tip == 0 || b == base) && rank(v, b) > lockRank(r) && extends(b, me.certified) && isPrepared && !isBarred ->
         printf("Replica %d takes the lock of view %d on batch %d.\n", r, v, b);
         raiseLock(b)
     :: v > me.view && b == ROOT ->

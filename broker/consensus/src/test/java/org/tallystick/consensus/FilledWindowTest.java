@@ -43,8 +43,7 @@ class FilledWindowTest {
         group.hosts
                 .subList(LEADER, MEMBERS)
                 .forEach(honest -> honest.sends = message -> {
-                    accused |=
-                            message instanceof Heartbeat beat ? beat.opinion().accused() : 0;
+                    accused |= message instanceof Heartbeat beat ? beat.opinion().accused() : 0;
                     return true;
                 });
     }

@@ -363,7 +363,8 @@ class LeaderHealthTest {
 
         trade(2 * SECOND);
 
-        assertThat(accused[0]).isEqualTo(1 << 5);
+        assertThat(accused[0]).isZero();
+        assertThat(ledBy(5)).as("the others noticed").isZero();
     }
 
     @Test

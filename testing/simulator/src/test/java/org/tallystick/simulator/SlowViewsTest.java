@@ -40,6 +40,12 @@ class SlowViewsTest extends SevenMemberStory {
         assertThat(exchange.reaches(publication::isAcknowledged, LONG_ENOUGH)).isTrue();
     }
 
+    private void assertThatEachViewWasOnlyRenewedOnce() {
+        assertThat(member(CUSTOMS).views().values()).containsOnly(7L);
+        assertThat(exchange.count(Milestone.VIEW_CHANGE))
+                .isEqualTo(member(CUSTOMS).views().size());
+    }
+
     /** Its one partition is led by the south port. */
     private Topic topicWithACheckpointToCome() {
         Topic brief = topicOf("brief", 1, new Retention(16_000, Retention.UNLIMITED));
@@ -89,9 +95,9 @@ class SlowViewsTest extends SevenMemberStory {
 
         assertThat(exchange.reaches(() -> endsInACheckpoint(brief), LONG_ENOUGH))
                 .isTrue();
-        assertThat(member(CUSTOMS).views().get(brief.partitionId(0)))
-                .as("its renewal")
-                .isEqualTo(7);
+        assertThat(exchange.leaderOf(brief.partitionId(0))).isEqualTo(SOUTH_PORT);
+        assertThat(member(CUSTOMS).views()).containsEntry(brief.partitionId(0), 7L);
+        assertThatEachViewWasOnlyRenewedOnce();
     }
 
     /** Every checkpoint arrives too late for its date to be accepted, and the view in which it is proposed is then stuck. */

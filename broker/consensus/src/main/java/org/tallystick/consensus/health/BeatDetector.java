@@ -17,6 +17,8 @@ final class BeatDetector {
     /** When it heard the first envelope that it has not answered, or MAX_VALUE. */
     private long owesSince = Long.MAX_VALUE;
 
+    private long nextMissAt = Long.MAX_VALUE;
+
     // One bit for each member.
     private long doubted;
     private long missed;
@@ -66,9 +68,15 @@ final class BeatDetector {
         long before = doubted;
         missed = 0;
         doubted = 0;
+        nextMissAt = Long.MAX_VALUE;
         for (Peer peer : usual.others()) {
             missed |= peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
             doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
+            // A quorum must miss it, so the latest of their ticks would count. The others are heard once in each wave.
+            long missAt = quorumHeardAt + allowedMicros - peer.overdueMicros + env.tuning().paceMicros() / 2;
+            if (((doubted & ~missed) >> peer.member & 1) != 0 && missAt > env.now()) {
+                nextMissAt = Math.min(nextMissAt, missAt);
+            }
         }
         // A client pings its member before it leaves, so it is told sooner.
         if (doubted != before) {
@@ -128,6 +136,11 @@ final class BeatDetector {
             }
         }
         return (reported & expected) != 0;
+    }
+
+    /** When a peer that is overdue will be missed, unless it is heard. */
+    long nextMissAt() {
+        return nextMissAt;
     }
 
     long missed() {

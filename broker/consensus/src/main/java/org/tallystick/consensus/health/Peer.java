@@ -150,10 +150,6 @@ public final class Peer {
         return leader == member ? isLeaving : (accused >> leader & 1) != 0;
     }
 
-    boolean misses(int other) {
-        return (missed >> other & 1) != 0;
-    }
-
     boolean isCaughtUpWith() {
         return head != null && head.isEmpty();
     }

@@ -19,6 +19,7 @@ public final class Peers {
     private final Shortage shortage;
     private final List<Peer> others;
     final BeatDetector beats;
+    public final Detours detours;
 
     /** What its peers' heights say. It says the same itself, unless it is away for a {@link Shortage}. */
     private Standing byHeights = Standing.CATCHING_UP;
@@ -44,6 +45,8 @@ public final class Peers {
     private long givenUp;
     private long absent;
 
+    
+
     /** True once the node is about to stop. See {@link ControlledShutdown}. */
     boolean isLeaving;
 
@@ -57,6 +60,7 @@ public final class Peers {
         this.shortage = shortage;
         others = usual.others();
         beats = new BeatDetector(env, usual);
+        detours = new Detours(env, this);
     }
 
     public Peer get(int member) {
@@ -108,7 +112,7 @@ public final class Peers {
         if (beats.hasNews()) {
             return lastAt;
         }
-        return Math.min(beats.beatDueAt(), isAlerted ? lastAt + Timings.TICK_MICROS : Long.MAX_VALUE);
+        return Math.min(Math.min(beats.beatDueAt(), beats.nextMissAt()), isAlerted ? lastAt + Timings.TICK_MICROS : Long.MAX_VALUE);
     }
 
     void onOpinionHeard() {
@@ -212,34 +216,7 @@ public final class Peers {
         return isLost && (widelyAccused >> member & 1) == 0;
     }
 
-    /** True if it has said that it does not hear this node. */
-    private boolean isDeaf(Peer peer) {
-        return peer.missesThisNode || peer.misses(env.self());
-    }
-
-    /** A third member that is in touch with both, if the link with this member seems dead in either direction. Otherwise the member itself. */
-    public int detourTo(int member) {
-        Peer target = get(member);
-        if (isLostOnlyHere(member) || (isAlive(member) && isDeaf(target))) {
-            for (int step = 0; step < others.size(); step++) {
-                Peer third = others.get((member + step) % others.size());
-                if (third.member != member && links(third, target)) {
-                    return third.member;
-                }
-            }
-        }
-        return member;
-    }
-
-    private boolean links(Peer third, Peer target) {
-        return isFit(third.member)
-                && !isQuiet(third.member)
-                && !isDeaf(third)
-                && !third.misses(target.member)
-                && !target.misses(third.member)
-                && !third.objectsTo(target.member)
-                && !target.objectsTo(third.member);
-    }
+    
 
     /** One bit for each member that this node thinks should lead nothing. */
     long accused() {
@@ -295,6 +272,7 @@ public final class Peers {
             absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
         }
         givenUp = plainlyUnfit() & unfit;
+        detours.update();
         if (absent != absentBefore) {
             env.effects().absent(absent);
         }

@@ -180,10 +180,11 @@ public final class RequestTimers {
                 boolean isDoubtful =
                         queue.wasStuck || lateness.ownsUpToStrain(leader) || pacemaker.hasLeaderLeft(queue.partition);
                 // Another member's slice may be behind any amount of that member's, which only the leader has.
-                boolean mayBeInAFlood = !queue.wasStuck && lateness.ownsUpToStrain(leader) && queue.first().issuer() != env.self();
-                if (!isDoubtful || (!mayBeInAFlood && doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT)) {
+                boolean mayBeInAFlood = lateness.ownsUpToStrain(leader) && queue.first().issuer() != env.self();
+                boolean isOneOfMany = isDoubtful && doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT;
+                if (!isDoubtful || (isOneOfMany && !mayBeInAFlood)) {
                     oldest = Math.max(oldest, waited);
-                } else if (!queue.wasStuck
+                } else if ((!queue.wasStuck || isOneOfMany)
                         && queue.first().isSigned()
                         && waited > lateness.allowanceMicros(leader) + Timings.LEADER_STALL_MICROS) {
                     // So owning up spares a leader the accusation, but gains it no time.
@@ -287,7 +288,7 @@ public final class RequestTimers {
     private long chase(PublisherQueue queue, long period) {
         Partition partition = queue.partition;
         int leader = partition.leader();
-        if (Math.max(queue.since, queue.resentAt) < peers.get(leader).backInTouchAt()) {
+        if (Math.max(queue.since, queue.resentAt) < peers.get(leader).backInTouchAt() || peers.detours.isNewSince(leader, queue.resentAt)) {
             requests.resendToLeader(queue);
         }
         long waited = timeout.waited(partition, queue.since);

@@ -213,7 +213,7 @@ public final class Requests {
     /** A home whose link with the leader seems dead also sends through a third member. Only a home does, so no slice goes in circles. */
     private void relay(int leader, PublisherQueue.Request request) {
         relays.send(leader, request.submission());
-        int third = peers.detourTo(leader);
+        int third = peers.detours.to(leader);
         if (third != leader) {
             relays.send(third, request.submission());
         }

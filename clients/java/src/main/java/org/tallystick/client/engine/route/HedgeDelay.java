@@ -37,9 +37,12 @@ public final class HedgeDelay {
     private long longMessageMicros;
     private long lengthenedAtMicros;
     private long microsPerByte;
+    private double carriedBytes;
+    private long carriedAtMicros;
 
     HedgeDelay(Scheduler scheduler) {
         this.scheduler = scheduler;
+        this.carriedAtMicros = scheduler.now();
     }
 
     /** Takes the time that an acknowledgement took, or the gap between two deliveries. */
@@ -56,9 +59,16 @@ public final class HedgeDelay {
 
     /** A slice of this size was acknowledged after so long. If it was a large one and quick, the line is not slow. */
     public void onCarried(int bytes, long tookMicros) {
+        carriedBytes = recentlyCarriedBytes() + bytes;
+        carriedAtMicros = scheduler.now();
         if (bytes * MAX_MICROS_PER_BYTE > TIMEOUT_MICROS && tookMicros < PATIENCE_MICROS) {
             microsPerByte = 0;
         }
+    }
+
+    /** About what the line has shown that it can carry while a member is silent and then leaves a ping unanswered. */
+    double recentlyCarriedBytes() {
+        return carriedBytes * 2 * QUIET_MICROS / (2 * QUIET_MICROS + scheduler.now() - carriedAtMicros);
     }
 
     /** How much longer the member in use may be silent with so much in flight. It is nothing until a request has been cut short. */

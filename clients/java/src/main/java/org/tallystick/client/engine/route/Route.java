@@ -53,7 +53,7 @@ public final class Route {
 
     private static final int PATIENCE_PER_HANDSHAKE = 4;
 
-    /** With more than this in flight, a ping may still be waiting behind it on the client's own line. */
+    /** With so much more in flight than it has lately got through, a ping may still be waiting behind it on the client's own line. */
     private static final int SHORT_QUEUE_BYTES = 64 * Limits.KIB;
 
     public final int group;
@@ -418,7 +418,7 @@ public final class Route {
     }
 
     private boolean isLineBusy(Link inUse) {
-        return inUse.isReceiving() || bytesInFlight() > SHORT_QUEUE_BYTES;
+        return inUse.isReceiving() || bytesInFlight() > SHORT_QUEUE_BYTES + delay.recentlyCarriedBytes();
     }
 
     /**
