@@ -37,7 +37,7 @@ Replica replica[4];
 bool hasLiar;
 byte everCertified, base, oldHead;
 byte r, v, b;
-hidden byte i, oneLog, votesKeepTheBase;
+hidden byte i, oneLog, commitsKeepTheBase;
 
 #define me             replica[r]
 #define isHonest(p)    ((p) != 3 || !hasLiar)
@@ -97,7 +97,8 @@ hidden byte i, oneLog, votesKeepTheBase;
 #else
 #define holdsLostBatches(p) (replica[p].lockView == 0 && leavesOut(replica[p].certified))
 #endif
-#define isBarred       (me.knows -> holdsLostBatches(r) || (v == 0 && leavesOut(b)) : v > 0)
+#define isGivenUp      (me.knows && v == 0 && leavesOut(b))
+#define isBarred       (me.knows -> holdsLostBatches(r) || isGivenUp : v > 0)
 
 /* Partition.holdsRecoveryBase. The old views are closed, so what a replica says there is left out. */
 #define holdsBase(p)   (!holdsLostBatches(p) && (lockRank(p) >= rank(0, base) || isSettled(p, base)))
@@ -113,6 +114,7 @@ hidden byte i, oneLog, votesKeepTheBase;
 #define FIRST_VIEW     0
 #define isCertified    quorum(saidCommit)
 #define isPrepared     (b == ROOT -> v == 0 : quorum(saidPrepare))
+#define isGivenUp      false
 #define isBarred       false
 #define maySpeak(p)    true
 #endif
@@ -208,6 +210,16 @@ inline begin() {
         me.lock = ROOT;
         me.tip = ROOT
     }
+#if HEIGHTS == 2
+    /* With a second height the search is affordable only from here on. */
+    printf("Replica 1 alone has not voted COMMIT for the rekey checkpoint.\n");
+    for (r : 0 .. 3) {
+        if
+        :: r != 1 -> me.tip = 2; me.preparedHeight = 1; me.lock = 2; me.prepares[0] = 1 << 2; me.commits[0] = 1 << 2
+        :: else
+        fi
+    }
+#endif
 #endif
 }
 
@@ -218,14 +230,14 @@ inline takeAStep() {
         printf("Replica %d votes PREPARE in view %d for batch %d.\n", r, v, b);
         me.tip = b;
         me.preparedHeight = height(b);
-        me.prepares[v] = me.prepares[v] | 1 << b;
-        votesKeepTheBase = extends(b, base);
-        assert(votesKeepTheBase)
+        me.prepares[v] = me.prepares[v] | 1 << b
     /* Ordering.commitEach */
     :: v == me.view && maySpeak(r) && has(me.prepares[v] & ~me.commits[v], b) && isPrepared && !isSettled(r, b) ->
         printf("Replica %d votes COMMIT in view %d for batch %d.\n", r, v, b);
         raiseLock(b);
-        me.commits[v] = me.commits[v] | 1 << b
+        me.commits[v] = me.commits[v] | 1 << b;
+        commitsKeepTheBase = extends(b, base);
+        assert(commitsKeepTheBase)
     /* Partition.certify */
     :: !isSettled(r, b) && hasPathTo(b) && isCertified && !isBarred ->
         printf("Replica %d takes the certificate of view %d for batch %d.\n", r, v, b);
@@ -244,7 +256,7 @@ inline takeAStep() {
         printf("Replica %d enters view %d.\n", r, v);
         enter(v)
     /* Inspector.verifyNewView and Partition.startFrom */
-    :: v < me.view && me.tip == 0 && hasPathTo(b) && isPrepared && quorum(saidLock) && !isBarred && (me.knows || !FIRST_VIEW) ->
+    :: v < me.view && me.tip == 0 && hasPathTo(b) && isPrepared && quorum(saidLock) && !isGivenUp ->
         printf("Replica %d starts view %d from batch %d.\n", r, me.view, b);
         backUpTo(b)
     /* ViewChanges.headCoversAQuorum and Partition.hasCertifiedRecoveryBase */
@@ -268,7 +280,10 @@ inline takeAStep() {
     :: !me.knows && v == 0 && b == ROOT ->
         printf("Replica %d learns of the recovery.\n", r);
         me.knows = true;
-        me.view = (me.view == 0 -> 1 : me.view);
+        if
+        :: me.view == 0 -> enter(1)
+        :: else
+        fi;
         me.lock = (leavesOut(me.lock) -> me.certified : me.lock)
 #endif
     :: else

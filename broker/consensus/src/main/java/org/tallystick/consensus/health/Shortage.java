@@ -9,11 +9,7 @@ import org.tallystick.consensus.env.Timings;
  * up, which sends its clients and its partitions elsewhere, and accuses nobody. It still votes, and its partitions' timers run on (P8).
  */
 public final class Shortage {
-    /**
-     * Moving a node's clients and partitions costs the others about as much as a second or two of their usual work. So the less
-     * headroom they have, the longer a shortage must last before that is worth it. Most end by themselves.
-     */
-    private static final int TIMES_SHARED_STRAIN = 25;
+    
 
     private final Environment env;
     private final Strain strain;
@@ -36,7 +32,7 @@ public final class Shortage {
         long shared = 2 * usual.sharedStrainMicros();
         // The store's background work comes in bursts, which end by themselves.
         long toleratedMicros =
-                (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros();
+                (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS;
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
         } else if (isAway() || env.since(copedAt) > toleratedMicros) {
