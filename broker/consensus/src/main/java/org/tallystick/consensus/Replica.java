@@ -205,7 +205,8 @@ public final class Replica {
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
-        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk, () -> !hasTheDecisions(partitions.governanceHeight()));
+        heartbeats = new Heartbeats(
+                env, core, heights, peers, strain, lanes, disk, () -> !hasTheDecisions(partitions.governanceHeight()));
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         var backlogs = new PerPartition<>(Backlog::new);
@@ -584,9 +585,10 @@ public final class Replica {
     }
 
     private boolean hasTheDecisions(long governanceHeight) {
-        return owedDecisions == null ? !lostGovernance.isShown() : governanceHeight
-                                >= owedDecisions.heightFromBeforeAbsence(
-                                        core.recovery().enacted());
+        return owedDecisions == null
+                ? !lostGovernance.isShown()
+                : governanceHeight
+                        >= owedDecisions.heightFromBeforeAbsence(core.recovery().enacted());
     }
 
     /** A node that has forgotten decisions still passes its clients' slices on, since those who vote judge them again. */

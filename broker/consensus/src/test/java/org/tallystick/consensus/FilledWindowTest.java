@@ -43,7 +43,8 @@ class FilledWindowTest {
         group.hosts
                 .subList(LEADER, MEMBERS)
                 .forEach(honest -> honest.sends = message -> {
-                    accused |= message instanceof Heartbeat beat ? beat.opinion().accused() : 0;
+                    accused |=
+                            message instanceof Heartbeat beat ? beat.opinion().accused() : 0;
                     return true;
                 });
     }

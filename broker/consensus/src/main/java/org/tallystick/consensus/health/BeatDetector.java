@@ -73,7 +73,10 @@ final class BeatDetector {
             missed |= peer.overdueMicros > allowedMicros ? 1L << peer.member : 0;
             doubted |= peer.overdueMicros > allowedMicros - Timings.MISSED_MICROS / 2 ? 1L << peer.member : 0;
             // A quorum must miss it, so the latest of their ticks would count. The others are heard once in each wave.
-            long missAt = quorumHeardAt + allowedMicros - peer.overdueMicros + env.tuning().paceMicros() / 2;
+            long missAt = quorumHeardAt
+                    + allowedMicros
+                    - peer.overdueMicros
+                    + env.tuning().paceMicros() / 2;
             if (((doubted & ~missed) >> peer.member & 1) != 0 && missAt > env.now()) {
                 nextMissAt = Math.min(nextMissAt, missAt);
             }
@@ -117,7 +120,8 @@ final class BeatDetector {
 
     /** True if this node misses it, and a quorum does not say so. */
     boolean isMissedByFew(int member) {
-        return (missed >> member & 1) != 0 && reportsOf(1L << member) <= env.seat().maxFaulty();
+        return (missed >> member & 1) != 0
+                && reportsOf(1L << member) <= env.seat().maxFaulty();
     }
 
     /** True if the latest heartbeat has completed a quorum of reports, so that the next update should not wait. */

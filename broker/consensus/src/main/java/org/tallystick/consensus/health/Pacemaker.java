@@ -98,7 +98,9 @@ public final class Pacemaker {
 
     /** True if all have given the leader up, and the next view needs no locks to be shown. Such a change need not queue. */
     public boolean isCheapToLeave(Partition partition) {
-        return (peers.givenUp() >> partition.leader() & 1) != 0 && partition.isStarted() && core.needsNoNewView(partition);
+        return (peers.givenUp() >> partition.leader() & 1) != 0
+                && partition.isStarted()
+                && core.needsNoNewView(partition);
     }
 
     private long viewToComplainFor(Partition partition) {

@@ -45,8 +45,6 @@ public final class Peers {
     private long givenUp;
     private long absent;
 
-    
-
     /** True once the node is about to stop. See {@link ControlledShutdown}. */
     boolean isLeaving;
 
@@ -112,7 +110,9 @@ public final class Peers {
         if (beats.hasNews()) {
             return lastAt;
         }
-        return Math.min(Math.min(beats.beatDueAt(), beats.nextMissAt()), isAlerted ? lastAt + Timings.TICK_MICROS : Long.MAX_VALUE);
+        return Math.min(
+                Math.min(beats.beatDueAt(), beats.nextMissAt()),
+                isAlerted ? lastAt + Timings.TICK_MICROS : Long.MAX_VALUE);
     }
 
     void onOpinionHeard() {
@@ -162,7 +162,8 @@ public final class Peers {
     boolean isAloneInRefusingRecords(int member) {
         return member != env.self()
                 && !get(member).hasRoom
-                && others.stream().filter(peer -> !peer.hasRoom).count() <= env.seat().maxFaulty();
+                && others.stream().filter(peer -> !peer.hasRoom).count()
+                        <= env.seat().maxFaulty();
     }
 
     /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
@@ -215,8 +216,6 @@ public final class Peers {
         boolean isLost = !isAlive(member) || (isQuiet(member) && beats.isMissedByFew(member));
         return isLost && (widelyAccused >> member & 1) == 0;
     }
-
-    
 
     /** One bit for each member that this node thinks should lead nothing. */
     long accused() {

@@ -9,7 +9,6 @@ import org.tallystick.consensus.env.Timings;
  * up, which sends its clients and its partitions elsewhere, and accuses nobody. It still votes, and its partitions' timers run on (P8).
  */
 public final class Shortage {
-    
 
     private final Environment env;
     private final Strain strain;
@@ -31,8 +30,7 @@ public final class Shortage {
     void update(boolean isCaughtUp) {
         long shared = 2 * usual.sharedStrainMicros();
         // The store's background work comes in bursts, which end by themselves.
-        long toleratedMicros =
-                (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS;
+        long toleratedMicros = (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS;
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
         } else if (isAway() || env.since(copedAt) > toleratedMicros) {

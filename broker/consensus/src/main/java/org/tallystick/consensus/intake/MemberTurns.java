@@ -19,7 +19,9 @@ final class MemberTurns {
         var places = new ArrayList<Place>(line.size());
         for (Partition partition : line) {
             PublisherQueue first = backlogs.of(partition).first();
-            places.add(new Place(partition, bytesByMember[first == null ? members : first.first().issuer()]));
+            places.add(new Place(
+                    partition,
+                    bytesByMember[first == null ? members : first.first().issuer()]));
             for (PublisherQueue queue : backlogs.of(partition)) {
                 for (PublisherQueue.Request request : queue.all()) {
                     bytesByMember[request.issuer()] += request.sizeBytes();

@@ -180,7 +180,8 @@ public final class RequestTimers {
                 boolean isDoubtful =
                         queue.wasStuck || lateness.ownsUpToStrain(leader) || pacemaker.hasLeaderLeft(queue.partition);
                 // Another member's slice may be behind any amount of that member's, which only the leader has.
-                boolean mayBeInAFlood = lateness.ownsUpToStrain(leader) && queue.first().issuer() != env.self();
+                boolean mayBeInAFlood =
+                        lateness.ownsUpToStrain(leader) && queue.first().issuer() != env.self();
                 boolean isOneOfMany = isDoubtful && doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT;
                 if (!isDoubtful || (isOneOfMany && !mayBeInAFlood)) {
                     oldest = Math.max(oldest, waited);
@@ -288,7 +289,8 @@ public final class RequestTimers {
     private long chase(PublisherQueue queue, long period) {
         Partition partition = queue.partition;
         int leader = partition.leader();
-        if (Math.max(queue.since, queue.resentAt) < peers.get(leader).backInTouchAt() || peers.detours.isNewSince(leader, queue.resentAt)) {
+        if (Math.max(queue.since, queue.resentAt) < peers.get(leader).backInTouchAt()
+                || peers.detours.isNewSince(leader, queue.resentAt)) {
             requests.resendToLeader(queue);
         }
         long waited = timeout.waited(partition, queue.since);
