@@ -121,6 +121,13 @@ hidden byte i, oneLog, commitsKeepTheBase;
 
 /* ---- Steps ---- */
 
+/* After the checkpoint's votes, its rival has no chance. Batches 4 and 5 are alike, and seat 3 casts no further vote until it lies. */
+#if defined(NEW_KEY) && HEIGHTS == 2
+#define isInBounds     (b != 3 && (b < 5 || v > 0) && r < 3)
+#else
+#define isInBounds     true
+#endif
+
 /* Partition.enter */
 inline enter(later) {
     me.view = later;
@@ -193,7 +200,8 @@ inline begin() {
     base = ROOT;
 #ifdef RECOVERY
     hasLiar = true;
-    select(base : ROOT .. LAST_BATCH);
+    /* The last two batches are alike. */
+    select(base : ROOT .. LAST_BATCH - 1);
     select(oldHead : ROOT .. LAST_BATCH);
     printf("Replica 2 misses a recovery whose base is batch %d. The old log ends in batch %d.\n", base, oldHead);
     for (r : 0 .. 2) {
@@ -225,8 +233,8 @@ inline begin() {
 
 inline takeAStep() {
     if
-    /* Ordering.prepare. Batches 4 and 5 are alike, so the first view leaves 5 alone. */
-    :: (b < 5 || v > 0) && v == me.view && maySpeak(r) && me.tip != 0 && (b == me.tip || b / 2 == me.tip) && height(b) > me.preparedHeight && !isSettled(r, b) ->
+    /* Ordering.prepare */
+    :: isInBounds && v == me.view && maySpeak(r) && me.tip != 0 && (b == me.tip || b / 2 == me.tip) && height(b) > me.preparedHeight && !isSettled(r, b) ->
         printf("Replica %d votes PREPARE in view %d for batch %d.\n", r, v, b);
         me.tip = b;
         me.preparedHeight = height(b);

@@ -71,10 +71,18 @@ class DeadLinksTest {
             group.runUntil(() -> leader.height(PARTITION) == height);
 
             assertThat(group.runUntil(() -> home.height(PARTITION) == height))
-                    .as("one heartbeat, and a round trip")
-                    .isLessThan(110 * MILLISECOND);
+                    .as("one tick, and a round trip").isLessThan(30 * MILLISECOND);
             group.runFor(37 * MILLISECOND);
         }
+    }
+
+    @Test
+    void whatWasLostAsTheLinkDiedTakesTheDetourToo() {
+        group.runFor(2 * SECOND);
+        home.reaches = (to, _) -> to != LEADER;
+        leader.reaches = (to, _) -> to != HOME;
+
+        assertThat(timeToLogAPipeline()).isLessThan(400 * MILLISECOND);
     }
 
     @Test

@@ -20,6 +20,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.wire.Standing;
 
 /** Views that start from the certified head, many at a time and with no new view message. The times are simulated. */
 class JointViewChangeTest {
@@ -57,6 +58,44 @@ class JointViewChangeTest {
         assertThat(timeToPublish(PARTITION)).isLessThan(20 * MILLISECOND);
         assertThat(sent).noneMatch(NewViews.class::isInstance);
         assertThat(statementsIn(sent)).noneMatch(Statement.ViewChange.class::isInstance);
+    }
+
+    @Test
+    void underLoadWaitingWorkMovesAtOnceAndIdlePartitionsAFewAtATime() {
+        group.createPartitions(6_000);
+        int last = PARTITION + 856 * MEMBERS;
+        tradeWithAllButTheLeader(SECOND);
+        home.sends = sent::add;
+
+        group.hosts.get(LEADER).isUp = false;
+        group.submit(HOME, 0, 0, List.of(last), new byte[1]);
+        tradeWithAllButTheLeader(130 * MILLISECOND);
+
+        assertThat(home.height(last)).isOne();
+        assertThat(timeToPublish(last - MEMBERS)).isLessThan(20 * MILLISECOND);
+        assertThat(home.replica.status().ledBy().get(LEADER)).isGreaterThan(600);
+        tradeWithAllButTheLeader(3 * SECOND);
+        assertThat(home.replica.status().ledBy().get(LEADER)).isZero();
+        assertThat(sent).noneMatch(it -> it instanceof Envelope envelope && envelope.statements().size() > 100);
+    }
+
+    /** The silence ends just before the node would find itself cut off, but its slice has waited for a whole timeout by then. */
+    @Test
+    void aNodeThatHearsNobodyBlamesNoLeader() {
+        group.createPartitions(MEMBERS);
+        group.runFor(2 * SECOND);
+        home.sends = message -> sent.add(message) && !(message instanceof Relay);
+        group.submit(HOME, 0, 0, List.of(PARTITION), new byte[1]);
+        group.runFor(300 * MILLISECOND);
+
+        group.hosts.forEach(host -> host.reaches = (to, _) -> to != HOME);
+        group.runFor(880 * MILLISECOND);
+
+        assertThat(home.replica.standing()).isEqualTo(Standing.CURRENT);
+        assertThat(statementsIn(sent)).noneMatch(Statement.AskView.class::isInstance);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        group.runFor(300 * MILLISECOND);
+        assertThat(statementsIn(sent)).anyMatch(Statement.AskView.class::isInstance);
     }
 
     @Test
@@ -260,6 +299,13 @@ class JointViewChangeTest {
     private void trade(long micros) {
         for (long end = group.now + micros; group.now < end; group.runFor(5 * MILLISECOND)) {
             group.submit(HOME, 0, sequence++, List.of(HOME == 0 ? MEMBERS : HOME), new byte[1]);
+        }
+    }
+
+    private void tradeWithAllButTheLeader(long micros) {
+        List<Integer> busy = IntStream.rangeClosed(1, MEMBERS).filter(id -> id != PARTITION).boxed().toList();
+        for (long end = group.now + micros; group.now < end; group.runFor(5 * MILLISECOND)) {
+            group.submit(HOME, 0, sequence++, busy, new byte[1]);
         }
     }
 

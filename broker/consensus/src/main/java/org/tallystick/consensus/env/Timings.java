@@ -2,7 +2,7 @@ package org.tallystick.consensus.env;
 
 /**
  * The fixed durations of consensus, each with its reason. Every other one is a multiple of these, or is worked out from measured round
- * trips and syncs. Only the safety core, which must not know this table, keeps four of its own. See docs/reference/controls.md.
+ * trips and syncs. Only the safety core, which must not know this table, keeps four of its own. See docs/reference/durations.md.
  */
 public final class Timings {
     private static final long MILLISECOND = 1_000;
@@ -25,6 +25,18 @@ public final class Timings {
     /** A peer that leaves the votes unanswered for this long is missed. It is a beat, a late tick, and a collector's pause twice over. */
     public static final long MISSED_MICROS = 80 * MILLISECOND;
 
+    /** A busy replica's turns are this late with cores to spare, since timers fall due during its own turns. */
+    public static final long USUAL_LATENESS_MICROS = 500;
+
+    /** A turn that is later than this was in a collector's pause, which says nothing about the load. */
+    public static final long MAX_LATENESS_MICROS = 4 * MILLISECOND;
+
+    /** A node that is short of CPU lengthens the time between waves in such steps. */
+    public static final long PACE_STEP_MICROS = 2 * MILLISECOND;
+
+    /** The least time between two of those steps. A burst is over before a longer pace could win back what it costs. */
+    public static final long PACE_RISE_MICROS = 350 * MILLISECOND;
+
     // A partition's timer.
 
     /** Half of the least timeout. It is long enough that only a fault runs the timer out. */
@@ -36,12 +48,15 @@ public final class Timings {
     /** What a leader has for a checkpoint that no clock makes due. Every partition may need one at the same moment. */
     public static final long CHECKPOINT_MICROS = 10 * SECOND;
 
+    /** An honest leader that hears the parent group trims within an interval, a late checkpoint's doubt and the clocks' tolerance. */
+    public static final long TRIM_MICROS = 180 * SECOND;
+
     /** No round trip or sync is believed to be longer. A round of votes lives no longer, so no batch could use more. */
     public static final long LONGEST_DELAY_MICROS = 30 * SECOND;
 
     // The measure of a leader.
 
-    /** How long a leader may stand still beyond what the others need. It outlasts a collector's pause, and a frozen leader costs it. */
+    /** How long a leader may stand still beyond what the others need. It outlasts a collector's pause. */
     public static final long LEADER_STALL_MICROS = 150 * MILLISECOND;
 
     /** A measured delay counts half after this long, so that one bad moment does not blind the measure for long. */

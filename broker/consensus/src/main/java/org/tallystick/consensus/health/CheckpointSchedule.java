@@ -27,8 +27,7 @@ public final class CheckpointSchedule {
      */
     private static final long INHERITED_MICROS = 2 * Timings.CHECKPOINT_MICROS;
 
-    /** An honest leader that hears the parent group trims within an interval, a late checkpoint's doubt and the clocks' tolerance. */
-    private static final long TRIM_MICROS = 180_000_000;
+    
 
     private final Environment env;
     private final Partitions partitions;
@@ -153,7 +152,7 @@ public final class CheckpointSchedule {
             times.trimDueSince = env.now();
             times.trimDueFrom = trimPoint;
         }
-        return timeout.waited(partition, times.trimDueSince) > TRIM_MICROS;
+        return timeout.waited(partition, times.trimDueSince) > Timings.TRIM_MICROS;
     }
 
     public void tick() {

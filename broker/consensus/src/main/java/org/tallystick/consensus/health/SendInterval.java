@@ -1,6 +1,7 @@
 package org.tallystick.consensus.health;
 
 import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Timings;
 
 /**
  * The time between two {@link Waves waves} under load. Each costs the group system calls, wake-ups and
@@ -10,19 +11,16 @@ import org.tallystick.consensus.env.Clock;
 public final class SendInterval {
     private static final long TIMES_LATENESS = 16;
 
-    /** A busy replica is this late with cores to spare, since timers fall due during its own turns. */
-    private static final long USUAL_LATENESS_MICROS = 500;
+    
 
     private static final long MAX_STRETCH = 3;
-    private static final long STEP_MICROS = 2_000;
+    
 
-    /** A collector's pause says nothing about the load. */
-    private static final long MAX_SAMPLE_MICROS = 4_000;
+    
 
     private static final int SAMPLES = 128;
 
-    /** A burst, such as a failed member's view changes, is over before a longer pace could win back what it costs. */
-    private static final long MICROS_BETWEEN_RISES = 350_000;
+    
 
     private final long leastMicros;
     private long micros;
@@ -45,17 +43,17 @@ public final class SendInterval {
 
     public void onTurnBegun(long now) {
         if (now >= dueAt) {
-            latenessSum += Math.min(now - dueAt, MAX_SAMPLE_MICROS) - latenessSum / SAMPLES;
+            latenessSum += Math.min(now - dueAt, Timings.MAX_LATENESS_MICROS) - latenessSum / SAMPLES;
             // It goes no higher than has an effect, so that the pace is back soon after a burst of long turns.
-            long mostMicros = USUAL_LATENESS_MICROS + MAX_STRETCH * leastMicros / TIMES_LATENESS;
+            long mostMicros = Timings.USUAL_LATENESS_MICROS + MAX_STRETCH * leastMicros / TIMES_LATENESS;
             latenessSum = Math.min(latenessSum, SAMPLES * mostMicros);
-            long excess = Math.max(0, latenessSum / SAMPLES - USUAL_LATENESS_MICROS);
-            long stretch = TIMES_LATENESS * excess / STEP_MICROS * STEP_MICROS;
+            long excess = Math.max(0, latenessSum / SAMPLES - Timings.USUAL_LATENESS_MICROS);
+            long stretch = TIMES_LATENESS * excess / Timings.PACE_STEP_MICROS * Timings.PACE_STEP_MICROS;
             long wanted = Math.min(leastMicros + stretch, MAX_STRETCH * leastMicros);
             if (wanted < micros) {
                 micros = wanted;
-            } else if (wanted > micros && now - risenAt >= MICROS_BETWEEN_RISES) {
-                micros = Math.min(wanted, micros + STEP_MICROS);
+            } else if (wanted > micros && now - risenAt >= Timings.PACE_RISE_MICROS) {
+                micros = Math.min(wanted, micros + Timings.PACE_STEP_MICROS);
                 risenAt = now;
             }
         }

@@ -31,7 +31,8 @@ public final class Shortage {
         long shared = 2 * usual.sharedStrainMicros();
         // The store's background work comes in bursts, which end by themselves.
         long toleratedMicros = (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS;
-        if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
+        long ownMicros = disk.isBehind() ? strain.micros() : backlogMicros();
+        if (!isCaughtUp || ownMicros <= shared + Timings.TICK_MICROS) {
             copedAt = env.now();
         } else if (isAway() || env.since(copedAt) > toleratedMicros) {
             if (!isAway()) {

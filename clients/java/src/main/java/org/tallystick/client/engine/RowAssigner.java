@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -22,13 +23,13 @@ import org.tallystick.ledger.roster.AppId;
 /** Doubles the budget of the app's member in a topic, out of the member's stock, when the members say that a publisher has no room there. */
 final class RowAssigner {
     /** Nodes usually have a new budget within this time. A refusal says nothing about that budget until then. */
-    private static final long SETTLING_MICROS = 1000 * Scheduler.MILLIS;
+    private static final long SETTLING_MICROS = ClientTimings.RETRY_MICROS;
 
     /** Many processes may be refused at once. Each waits for a random part of this, so that few of them log the command. */
-    private static final long SPREAD_MICROS = 2000 * Scheduler.MILLIS;
+    private static final long SPREAD_MICROS = ClientTimings.SLOW_RETRY_MICROS;
 
     /** For so long it lets refusals stand, once it has found that no rows are to be had. */
-    private static final long GIVING_UP_MICROS = 30_000 * Scheduler.MILLIS;
+    private static final long GIVING_UP_MICROS = ClientTimings.MEMORY_MICROS / 2;
 
     private record Budget(int rows, long seenAtHeight, long tooSmallAtMicros) {}
 

@@ -78,7 +78,7 @@ public final class HistoryCheck {
                     STRIP_TAGS,
                     FORGE,
                     SMUGGLE -> FaultPeriod.Effect.MISBEHAVING;
-            case MUTE, CUT, STARVE, LOSE_PROPOSALS, FEIGN_HEALTH, FEIGN_TROUBLE, WITHHOLD_VOTES ->
+            case MUTE, CUT, STARVE, LOSE_PROPOSALS, FEIGN_HEALTH, FEIGN_TROUBLE, SLANDER, WITHHOLD_VOTES ->
                 FaultPeriod.Effect.MISBEHAVING;
         };
     }

@@ -52,6 +52,8 @@ public enum Fault {
     FEIGN_HEALTH,
     /** Fires for each status in which the member says that all is broken, and accuses everybody. */
     FEIGN_TROUBLE,
+    /** Fires for each heartbeat that accuses and misses all others, and each notice to a client that its member is missed. */
+    SLANDER,
     /** They send heartbeats, which say that they vote, but no votes. Fires for each envelope kept from a peer. */
     WITHHOLD_VOTES;
 
@@ -81,7 +83,7 @@ public enum Fault {
             case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, CUT, STARVE, LOSE_PROPOSALS, SLOW_DISK, CLOCK_AHEAD ->
                 false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
-            case FEIGN_HEALTH, FEIGN_TROUBLE, WITHHOLD_VOTES -> true;
+            case FEIGN_HEALTH, FEIGN_TROUBLE, SLANDER, WITHHOLD_VOTES -> true;
         };
     }
 }

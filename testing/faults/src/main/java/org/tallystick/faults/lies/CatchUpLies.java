@@ -93,7 +93,15 @@ final class CatchUpLies extends LieFamily {
         if (liar.tells(Lie.FALSE_ACCUSATION)) {
             long accused = dice.nextBoolean() ? -1 : 1L << peer;
             opinion = new Heartbeat.Opinion(accused, accused == -1, 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
+        } else if (liar.always(Lie.SLANDER) && liar.told(Lie.SLANDER)) {
+            opinion = againstAllOthers(opinion);
         }
         return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, opinion, heights);
+    }
+
+    private Heartbeat.Opinion againstAllOthers(Heartbeat.Opinion real) {
+        long others = ~(1L << liar.member());
+        return new Heartbeat.Opinion(others, others, real.isStopping(), real.strainMicros(), real.queueMicros(),
+                real.clockMicros(), real.echoMicros(), real.heard(), real.fitness(), real.storedStart());
     }
 }

@@ -29,11 +29,16 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** A home node's lies on one client's connection. */
 final class ClientLies extends LieFamily {
+    /** A client heeds no more notices than this from one member. */
+    private static final long NOTICE_GAP_MICROS = 1_000_000;
+
     private final Consumer<ToClient> client;
     private final Map<Integer, Long> subscriptionIds = new HashMap<>();
 
     /** A true checkpoint, of any partition. Shown at the wrong moment it proves no gap, though every signature is good. */
     private @Nullable CertifiedCheckpoint keepsake;
+
+    private volatile ToClient.@Nullable Missed falseNotice;
 
     /** @param client sends to the client, past the lies */
     ClientLies(Liar liar, Consumer<ToClient> client) {
@@ -45,6 +50,13 @@ final class ClientLies extends LieFamily {
     public List<ToNode> heed(ToNode request) {
         if (request instanceof ToNode.Subscribe subscribe) {
             subscribe.after().forEach(after -> subscriptionIds.put(after.partition(), subscribe.id()));
+        }
+        if (request instanceof ToNode.StandBy(int member)) {
+            boolean isRepeating = falseNotice != null;
+            falseNotice = new ToClient.Missed(member);
+            if (!isRepeating) {
+                repeatFalseNotice();
+            }
         }
         if (!(request instanceof ToNode.Publish publish) || !host.isLying()) {
             return List.of(request);
@@ -58,6 +70,16 @@ final class ClientLies extends LieFamily {
             }
         }
         return kept.isEmpty() ? List.of() : List.of(new ToNode.Publish(kept));
+    }
+
+    private void repeatFalseNotice() {
+        ToClient notice = falseNotice;
+        if (notice != null && liar.always(Lie.SLANDER) && liar.told(Lie.SLANDER)) {
+            client.accept(notice);
+            host.after(NOTICE_GAP_MICROS, this::repeatFalseNotice);
+        } else {
+            falseNotice = null;
+        }
     }
 
     /** An answer to a slice that the node never sees. A client that believes it loses a message. */

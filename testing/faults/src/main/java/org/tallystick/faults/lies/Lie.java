@@ -45,6 +45,8 @@ public enum Lie {
     FALSE_ECHO,
     FALSE_FITNESS,
     FALSE_ACCUSATION,
+    /** Always accuses and misses every other member, and tells each client that stands by that its member is missed. */
+    SLANDER,
     SILENCE,
     FALSE_REJOIN,
 

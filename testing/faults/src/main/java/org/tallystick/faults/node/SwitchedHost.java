@@ -48,6 +48,7 @@ public final class SwitchedHost implements LiarHost {
         rule(Fault.SMUGGLE, 1, Lie.FORBIDDEN_SLICE);
         rule(Fault.FEIGN_HEALTH, 1, Lie.FEIGNED_HEALTH);
         rule(Fault.FEIGN_TROUBLE, 1, Lie.FEIGNED_TROUBLE);
+        rule(Fault.SLANDER, 1, Lie.SLANDER);
         // Together these spoil every answer to a peer that is catching up, and half of those to a client.
         rule(Fault.TAMPER, 1, Lie.HISTORY_ALTERED);
         rule(Fault.TAMPER, 0.5, Lie.FALSE_LOG_START, Lie.SLICE_ANSWERED_UNSEEN, Lie.FALSE_ACKNOWLEDGEMENT);

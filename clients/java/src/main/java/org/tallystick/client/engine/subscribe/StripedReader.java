@@ -33,9 +33,9 @@ final class StripedReader {
     private static final int STRIPE_BYTES = 2 * Limits.MIB;
     private static final int RANGE_BYTES = 512 * Limits.KIB;
     private static final int MAX_STRIPES = 8;
-    private static final long PATIENCE_MICROS = Scheduler.SECONDS;
-    private static final long LOOK_AGAIN_MICROS = Scheduler.SECONDS;
-    private static final long COOL_OFF_MICROS = 30 * Scheduler.SECONDS;
+    private static final long PATIENCE_MICROS = ClientTimings.RETRY_MICROS;
+    private static final long LOOK_AGAIN_MICROS = ClientTimings.RETRY_MICROS;
+    private static final long COOL_OFF_MICROS = ClientTimings.MEMORY_MICROS / 2;
 
     /** Members can trickle just in time, and no race judges them here. So stripes must bring this much in each trial. */
     private static final long LEAST_BYTES_IN_A_TRIAL = 40L * Limits.MIB;

@@ -71,6 +71,20 @@ class HeldStandbysTest {
         assertThat(exchange.runUntil(() -> app.member != HOME)).isBetween(100L, 105L);
     }
 
+    /** It has far more in flight than a slow line could carry, but no more than its own just has. */
+    @Test
+    void aBusyPublisherHeedsANoticeToo() {
+        for (int millis = 0; millis < 560; millis += 2) {
+            exchange.home().isFrozen = millis >= 500;
+            publisher.send(text("x".repeat(8_000)));
+            exchange.runFor(2);
+        }
+
+        freezeHome();
+
+        assertThat(exchange.runUntil(() -> app.member != HOME)).isLessThan(50);
+    }
+
     @Test
     void aStandbyWhoseNoticeWasFalseCannotTakeTheClientInAShortPause() {
         standbys().get(0).misses(HOME);
