@@ -13,6 +13,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
