@@ -4,15 +4,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
-import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -24,7 +26,9 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.tallystick.gateway.admin.ClusterMetadata;
+import org.tallystick.gateway.admin.PartitionAdmin;
 import org.tallystick.gateway.admin.TopicAdmin;
+import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
@@ -34,6 +38,7 @@ import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
@@ -42,7 +47,12 @@ import org.tallystick.gateway.wire.ServedElsewhereException;
 /** Sends each request of one connection to the part that answers it. */
 final class RequestRouter implements RequestHandler {
     /** What the connections of one app share. */
-    record Shared(GatewayApp app, ServingClaim claim, ProduceHandler produce, GroupCoordinator coordinator) {}
+    record Shared(
+            GatewayApp app,
+            ServingClaim claim,
+            ProduceHandler produce,
+            GroupCoordinator coordinator,
+            TopicsOnFirstUse newTopics) {}
 
     private final Shared shared;
     private final PeerGateways peers;
@@ -51,6 +61,7 @@ final class RequestRouter implements RequestHandler {
     private final ConnectionHandle connection;
 
     private final FetchHandler fetchHandler;
+    private final ListOffsetsHandler offsetsHandler;
     private final MemoryShare memory;
     private final ProduceHandler.Connection producing;
 
@@ -68,8 +79,10 @@ final class RequestRouter implements RequestHandler {
         this.clientHost = clientHost;
         this.connection = connection;
         this.memory = memory;
-        this.producing = shared.produce.connect(memory, thread, inflow);
-        this.fetchHandler = new FetchHandler(shared.app, memory, thread);
+        var waits = new GroupWaits(shared.app, thread);
+        this.producing = shared.produce.connect(memory, thread, inflow, waits);
+        this.offsetsHandler = new ListOffsetsHandler(shared.app, memory, thread, waits);
+        this.fetchHandler = new FetchHandler(shared.app, memory, thread, waits);
     }
 
     @Override
@@ -83,23 +96,39 @@ final class RequestRouter implements RequestHandler {
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
         return switch (request) {
-            case ProduceRequest _ when standsBy -> sendProducerAway();
+            case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
+            case FetchRequest _, ListOffsetsRequest _ when shared.claim.isCutOff() -> sendAway();
             case InitProducerIdRequest producer
             when standsBy -> shared.produce.newProducerIdForTheHolder(producer, connection);
             case ProduceRequest produce -> producing.answer(produce, software, beganAtNanos);
             case FetchRequest fetch -> fetchHandler.answer(fetch);
-            case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
+            case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata ->
-                clusterFor(software)
+                shared.newTopics
+                        .createMissing(metadata, memory.user())
+
+                        // A client asks only every few minutes whether a topic has grown.
+                        .thenCompose(_ -> app.refreshIfDue())
+                        .thenCompose(_ -> clusterFor(software))
                         .thenCompose(shown -> shown.metadata(app, metadata))
                         .thenApply(this::inTheClientsOrder);
             case DescribeClusterRequest _ -> clusterFor(software).thenApply(shown -> shown.describe(app));
             case FindCoordinatorRequest find -> clusterFor(software).thenApply(shown -> shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
+            case CreatePartitionsRequest grow -> PartitionAdmin.grow(app, grow);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
-            case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->
+            // librdkafka would wait in silence for a broker that offers this.
+            case ConsumerGroupHeartbeatRequest _ ->
+                CompletableFuture.completedFuture(new ConsumerGroupHeartbeatResponseData()
+                        .setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+                        .setErrorMessage("Tallystick's gateway needs group.protocol=classic."));
+            // MirrorMaker 2 takes this error to mean that there are none to copy.
+            case DescribeAclsRequest _ ->
+                CompletableFuture.failedFuture(Errors.SECURITY_DISABLED.exception(
+                        "There are no ACLs. A topic's settings show its publishers and readers."));
+            case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _ ->
                 CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
             default ->
                 shared.coordinator.answer(
@@ -111,7 +140,7 @@ final class RequestRouter implements RequestHandler {
 
     @Override
     public ApiMessage recheck(ApiMessage answer) {
-        return answer instanceof HeartbeatResponseData heartbeat ? shared.coordinator.recheck(heartbeat) : answer;
+        return shared.coordinator.recheck(answer);
     }
 
     private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software) {
@@ -120,16 +149,18 @@ final class RequestRouter implements RequestHandler {
                 .thenApply(holder -> ClusterMetadata.shownTo(
                         software,
                         holder,
-                        Stream.concat(Stream.of(peers.own()), peers.running().stream())
+                        Stream.concat(
+                                        Stream.of(peers.own()).filter(_ -> !shared.claim.isCutOff()),
+                                        peers.running().stream())
                                 .toList()));
     }
 
     /** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */
-    private CompletableFuture<ApiMessage> sendProducerAway() {
+    private CompletableFuture<ApiMessage> sendAway() {
         inflow.pauseUntil(new CompletableFuture<>());
         inflow.hangUp();
         return CompletableFuture.failedFuture(
-                Errors.NOT_LEADER_OR_FOLLOWER.exception("This gateway only stands by for the app."));
+                Errors.NOT_LEADER_OR_FOLLOWER.exception("Another gateway serves the app."));
     }
 
     private MetadataResponseData inTheClientsOrder(MetadataResponseData answer) {
@@ -145,5 +176,6 @@ final class RequestRouter implements RequestHandler {
     public void close() {
         producing.close();
         fetchHandler.close();
+        offsetsHandler.close();
     }
 }

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.InvalidTopicException;
@@ -25,6 +26,7 @@ import org.tallystick.ledger.roster.Names;
 public final class GatewayApp {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayApp.class);
     private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long REFRESH_WAIT_MILLIS = 500;
 
     private final TallyClient client;
     private final String member;
@@ -38,6 +40,8 @@ public final class GatewayApp {
     private final Map<String, Topic> latest = new ConcurrentHashMap<>();
 
     private final Map<Integer, QuorumContact> contactsByGroup = new ConcurrentHashMap<>();
+
+    private final Map<Integer, QuorumCheck> quorumsByGroup = new ConcurrentHashMap<>();
 
     private volatile long refreshedAtNanos = System.nanoTime();
     private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
@@ -70,6 +74,13 @@ public final class GatewayApp {
 
     public AppId id() {
         return id;
+    }
+
+    /** @param timers any of the gateway's threads */
+    public QuorumCheck quorumOf(int group, ScheduledExecutorService timers) {
+        return quorumsByGroup.computeIfAbsent(
+                group,
+                _ -> new QuorumCheck(() -> Futures.attempt(() -> client.hasQuorum(group)), timers, System::nanoTime));
     }
 
     public QuorumContact contactWith(int group) {
@@ -107,12 +118,9 @@ public final class GatewayApp {
     /** As it was a few seconds ago. Fails with Kafka's error if there is no such topic, or this gateway does not serve it. */
     public CompletableFuture<Topic> topic(@Nullable String topic) {
         if (topic == null || !Names.isValid(topic)) {
-            return CompletableFuture.failedFuture(new InvalidTopicException(
-                    "A topic's name is 1 to 249 letters, digits, dots, dashes and underscores."));
+            return CompletableFuture.failedFuture(invalidName());
         }
-        if (System.nanoTime() - refreshedAtNanos > REFRESH_NANOS) {
-            refresh();
-        }
+        var _ = refreshIfDue();
         Topic known = latest.get(topic);
         return (known != null
                         ? CompletableFuture.completedFuture(known)
@@ -126,6 +134,15 @@ public final class GatewayApp {
                     }
                     return found;
                 });
+    }
+
+    @Nullable
+    Topic knownTopic(String topic) {
+        return latest.get(topic);
+    }
+
+    public static InvalidTopicException invalidName() {
+        return new InvalidTopicException("A topic's name is 1 to 249 letters, digits, dots, dashes and underscores.");
     }
 
     /** Most of Kafka's answers have no room for a reason, so the operator is told too. */
@@ -168,10 +185,22 @@ public final class GatewayApp {
                 + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
     }
 
+    public void onGrown(Topic topic) {
+        latest.merge(
+                topic.name(), topic, (known, grown) -> grown.partitionCount() > known.partitionCount() ? grown : known);
+    }
+
+    /** Completes when the topics have been looked up again, if that was due, and after half a second at the latest. */
+    public CompletableFuture<?> refreshIfDue() {
+        return System.nanoTime() - refreshedAtNanos > REFRESH_NANOS
+                ? refresh().copy().completeOnTimeout(null, REFRESH_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                : CompletableFuture.completedFuture(null);
+    }
+
     /** Never fails: without a quorum, what is known stands. */
     private synchronized CompletableFuture<?> refresh() {
+        refreshedAtNanos = System.nanoTime();
         if (refreshing.isDone()) {
-            refreshedAtNanos = System.nanoTime();
             refreshing = client.governance()
                     .readProven(catalog -> {
                         latest.replaceAll(
@@ -191,15 +220,16 @@ public final class GatewayApp {
         if (revoked.isDone()) {
             return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked.resultNow()));
         }
-        return refreshedUnless(found -> allows(found, right), topic).thenApply(found -> {
-            if (index < 0 || index >= found.partitionCount()) {
-                throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
-            }
-            if (!allows(found, right)) {
-                throw forbidden(right.verb(), found);
-            }
-            return new TopicPartition(found.name(), index);
-        });
+        return refreshedUnless(found -> allows(found, right) && index < found.partitionCount(), topic)
+                .thenApply(found -> {
+                    if (index < 0 || index >= found.partitionCount()) {
+                        throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
+                    }
+                    if (!allows(found, right)) {
+                        throw forbidden(right.verb(), found);
+                    }
+                    return new TopicPartition(found.name(), index);
+                });
     }
 
     public boolean allows(Topic topic, Right right) {
