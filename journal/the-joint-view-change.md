@@ -65,3 +65,4 @@ So the worse calm was the host's. The targets of 300 ms and 5 s are still missed
 **A story that had changed by accident.** `SlowViewsTest` delays what starts a view by 12 s. That used to be a `NewView`, and became any envelope with a lock's height, which holds up all later votes. So other partitions' repeated words cut every node off for a second 12 s, which the story never meant.
 It passed only because nodes found themselves cut off a few milliseconds before their timers fired, and punctual heartbeats reversed that order. It now delays only its own partition's start, with the same delays and assertions. The race remains: after a total silence of one period, an honest leader may be replaced.
 The story is also weaker than it was before the joint view change. It then demanded a single view change in all, and now that all partitions renew their views after a restart, it checks only its own partition's view.
+Both were [mended later](work-moves-first.md).

@@ -1,6 +1,6 @@
 # NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused
 
-It is open. It breaks no promise: see "Speed under attack" in [the threat model](../../docs/threat-model.md).
+It breaks no promise: see "Speed under attack" in [the threat model](../../docs/threat-model.md).
 
 **How it showed.** A developer wrote a test for what [NEW-PROGRESS-13](bug-new-progress-13.md) had left untested. Two liars relay 87 MiB of their apps' valid slices to one leader, and cast no votes. An honest app then writes to twelve of its other partitions.
 
@@ -16,9 +16,12 @@ Every slice was logged. Batches that get stuck did no such harm at any of these 
 
 The simulator has shown the same rule without a flood. In seed 13200065 with `--groups 3 --rosters --amnesia`, three liars of ten withheld votes in over 200 partitions. An honest leader had nine slices late at once, each with an excuse, and was accused.
 
-**What was weighed.** Neither was built.
+**What was weighed.** Neither would do alone.
 
 - The leader could serve members in turn. That would shorten the honest slices' wait. But the liars can show the last of their own slices to an honest member, who cannot see what is ahead of those, and counts them.
 - A leader that owns up could be spared in any number of partitions. It would still lose each one that is late, and the liars choose those. And a leader that is truly slow would lose its partitions one by one, each after a delay, and be handed them back.
 
-**Test.** `FilledWindowTest#norWhereRoundsAreLong`, marked as expected to fail. The other two tests of that class pass.
+**The fix.** Both of those, each in part. While its window is full, the leader serves the members in turn, by bytes (`MemberTurns`). And against a leader that owns up, a replica counts only its own member's slices, which no
+other member's flood is ahead of. The leader still loses each partition that is late, which in a flood are the liars' own. A leader that is truly slow is late for every member's apps, and is accused as before.
+
+**Test.** `FilledWindowTest#norWhereRoundsAreLong`.

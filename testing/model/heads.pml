@@ -72,8 +72,11 @@ hidden byte i, oneLog, commitsKeepTheBase;
 #define saidCommit(p)  (has(replica[p].commits[v], b) || (isForged(p) && b == 3))
 #ifdef BUG_NEW_VIEW_UNDER_A_RETIRED_KEY
 #define saidLock(p)    ((p) == 0 || replica[p].lowestLock[me.view] <= rank(v, b))
-#else
+#elif defined(BUG_RETIRED_KEY_UNDOES_A_LOCK)
 #define saidLock(p)    (isForged(p) || replica[p].lowestLock[me.view] <= rank(v, b))
+#else
+/* Core.onNewView: nor for a base below the replica's own lock. */
+#define saidLock(p)    ((isForged(p) && lockRank(r) <= rank(v, b)) || replica[p].lowestLock[me.view] <= rank(v, b))
 #endif
 #ifdef BUG_HEIGHT_OUTLIVES_ITS_KEY
 #define saidHeight(p)  ((p) == 0 || replica[p].statedHeight[me.view] <= height(me.certified))

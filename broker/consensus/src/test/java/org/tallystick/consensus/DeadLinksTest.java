@@ -71,7 +71,8 @@ class DeadLinksTest {
             group.runUntil(() -> leader.height(PARTITION) == height);
 
             assertThat(group.runUntil(() -> home.height(PARTITION) == height))
-                    .as("one tick, and a round trip").isLessThan(30 * MILLISECOND);
+                    .as("one tick, and a round trip")
+                    .isLessThan(30 * MILLISECOND);
             group.runFor(37 * MILLISECOND);
         }
     }

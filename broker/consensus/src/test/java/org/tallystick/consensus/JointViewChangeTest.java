@@ -77,7 +77,9 @@ class JointViewChangeTest {
         assertThat(home.replica.status().ledBy().get(LEADER)).isGreaterThan(600);
         tradeWithAllButTheLeader(3 * SECOND);
         assertThat(home.replica.status().ledBy().get(LEADER)).isZero();
-        assertThat(sent).noneMatch(it -> it instanceof Envelope envelope && envelope.statements().size() > 100);
+        assertThat(sent)
+                .noneMatch(it ->
+                        it instanceof Envelope envelope && envelope.statements().size() > 100);
     }
 
     /** The silence ends just before the node would find itself cut off, but its slice has waited for a whole timeout by then. */
@@ -304,7 +306,10 @@ class JointViewChangeTest {
     }
 
     private void tradeWithAllButTheLeader(long micros) {
-        List<Integer> busy = IntStream.rangeClosed(1, MEMBERS).filter(id -> id != PARTITION).boxed().toList();
+        List<Integer> busy = IntStream.rangeClosed(1, MEMBERS)
+                .filter(id -> id != PARTITION)
+                .boxed()
+                .toList();
         for (long end = group.now + micros; group.now < end; group.runFor(5 * MILLISECOND)) {
             group.submit(HOME, 0, sequence++, busy, new byte[1]);
         }

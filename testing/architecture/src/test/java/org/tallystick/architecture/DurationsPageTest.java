@@ -31,7 +31,9 @@ class DurationsPageTest {
     private record Row(long micros, String name, String reason) {
         String markdown() {
             boolean isShort = micros < 1_000_000;
-            String length = BigDecimal.valueOf(micros, isShort ? 3 : 6).stripTrailingZeros().toPlainString();
+            String length = BigDecimal.valueOf(micros, isShort ? 3 : 6)
+                    .stripTrailingZeros()
+                    .toPlainString();
             return "| %s %s | `%s` | %s |\n".formatted(length, isShort ? "ms" : "s", name, reason);
         }
     }
@@ -56,7 +58,11 @@ class DurationsPageTest {
 
     private static List<Row> rowsOf(String path) throws IOException {
         String source = Files.readString(ROOT.resolve(path + ".java"));
-        List<Row> rows = EXPLAINED.matcher(source).results().map(found -> row(path, found)).toList();
+        List<Row> rows = EXPLAINED
+                .matcher(source)
+                .results()
+                .map(found -> row(path, found))
+                .toList();
         assertThat(Pattern.compile(CONSTANT).matcher(source).results())
                 .as("each duration of %s needs a comment, without a slash", path)
                 .hasSameSizeAs(rows);

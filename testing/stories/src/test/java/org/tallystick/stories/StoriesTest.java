@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.stories.rig.Playback;
 
 /** The stories that meet their targets. Each has a method, so that a planted bug can name it. */
@@ -43,7 +42,6 @@ class StoriesTest {
     }
 
     @Test
-    @KnownBug("NEW-PROGRESS-11")
     void cutWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("cut"))).isEmpty();
     }
@@ -94,7 +92,7 @@ class StoriesTest {
         meets("one-writer", reading -> !reading.text().contains("of the job"));
     }
 
-    /** A third to a half of all seeds miss the p99 of these stories, and any change of the code draws anew which. */
+    /** The p99 of these stories differs much from seed to seed. */
     private static Stream<Story> otherSeedsOf(String name) {
         return IntStream.rangeClosed(2, 13).mapToObj(Stories.named(name).orElseThrow()::withSeed);
     }

@@ -177,7 +177,12 @@ public final class Core {
     }
 
     public void onNewView(Partition partition, NewView start, int keysThrough, int recentKeysThrough) {
-        if (honours(keysThrough, partition) && !recovery().enacted().disowns(start.view(), recentKeysThrough)) {
+        // A seat that begins to lie after the change could complete a commit which the retired key has hidden (P2).
+        boolean undoesItsLock = recentKeysThrough < epochs.lastRekeying()
+                && partition.lock().leaf().outranks(start.base());
+        if (honours(keysThrough, partition)
+                && !undoesItsLock
+                && !recovery().enacted().disowns(start.view(), recentKeysThrough)) {
             viewChanges.onNewView(partition, start);
         }
     }

@@ -27,8 +27,6 @@ public final class CheckpointSchedule {
      */
     private static final long INHERITED_MICROS = 2 * Timings.CHECKPOINT_MICROS;
 
-    
-
     private final Environment env;
     private final Partitions partitions;
     private final Checkpoints checkpoints;

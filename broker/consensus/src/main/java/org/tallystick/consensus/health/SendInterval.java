@@ -11,16 +11,9 @@ import org.tallystick.consensus.env.Timings;
 public final class SendInterval {
     private static final long TIMES_LATENESS = 16;
 
-    
-
     private static final long MAX_STRETCH = 3;
-    
-
-    
 
     private static final int SAMPLES = 128;
-
-    
 
     private final long leastMicros;
     private long micros;

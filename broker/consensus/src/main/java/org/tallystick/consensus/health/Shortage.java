@@ -9,6 +9,8 @@ import org.tallystick.consensus.env.Timings;
  * up, which sends its clients and its partitions elsewhere, and accuses nobody. It still votes, and its partitions' timers run on (P8).
  */
 public final class Shortage {
+    /** The store's background work comes in bursts, which end by themselves. They last longer where the others are strained too. */
+    private static final int TIMES_SHARED_STRAIN = 25;
 
     private final Environment env;
     private final Strain strain;
@@ -29,10 +31,10 @@ public final class Shortage {
     /** What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. */
     void update(boolean isCaughtUp) {
         long shared = 2 * usual.sharedStrainMicros();
-        // The store's background work comes in bursts, which end by themselves.
-        long toleratedMicros = (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS;
-        long ownMicros = disk.isBehind() ? strain.micros() : backlogMicros();
-        if (!isCaughtUp || ownMicros <= shared + Timings.TICK_MICROS) {
+        long toleratedMicros = disk.isBehind()
+                ? 2 * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros()
+                : Timings.SHORTAGE_MICROS;
+        if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
         } else if (isAway() || env.since(copedAt) > toleratedMicros) {
             if (!isAway()) {

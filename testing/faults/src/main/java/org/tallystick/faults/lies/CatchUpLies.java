@@ -101,7 +101,16 @@ final class CatchUpLies extends LieFamily {
 
     private Heartbeat.Opinion againstAllOthers(Heartbeat.Opinion real) {
         long others = ~(1L << liar.member());
-        return new Heartbeat.Opinion(others, others, real.isStopping(), real.strainMicros(), real.queueMicros(),
-                real.clockMicros(), real.echoMicros(), real.heard(), real.fitness(), real.storedStart());
+        return new Heartbeat.Opinion(
+                others,
+                others,
+                real.isStopping(),
+                real.strainMicros(),
+                real.queueMicros(),
+                real.clockMicros(),
+                real.echoMicros(),
+                real.heard(),
+                real.fitness(),
+                real.storedStart());
     }
 }

@@ -1,0 +1,1 @@
+# Work moves first
