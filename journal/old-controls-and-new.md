@@ -70,7 +70,7 @@ These are single runs, on different machines, of versions on the way. They show 
 ## The code
 
 The rebuild was meant to remove code, and has not. Shipped code grew from 72,198 lines to 73,509, of which about 600 time the stages and about 400 mend wrong answers. Consensus grew by 720 lines and the client by 350, and serving shrank by 300.
-[Durations](../docs/reference/controls.md#all-durations) number 99, and not 50. Each review by an attacker added rules again.
+[Durations](../docs/reference/durations.md) number 99, and not 50. Each review by an attacker added rules again.
 
 ## Tests that the new design weakened
 

@@ -74,8 +74,8 @@ public final class ControlledShutdown {
         for (long view = partition.view() + env.seat().size() - 1; view > partition.view(); view--) {
             int member = partition.leaderOf(view);
             boolean isAsGood = chosen < 0
-                    || peers.hasServedProbation(member)
-                    || !peers.hasServedProbation(partition.leaderOf(chosen));
+                    || peers.verdicts.hasServedProbation(member)
+                    || !peers.verdicts.hasServedProbation(partition.leaderOf(chosen));
             if (isStaying(peers.get(member)) && peers.isFit(member) && isAsGood) {
                 chosen = view;
             }

@@ -73,8 +73,8 @@ public final class JointChanges {
             lookedAt = Clock.NEVER;
             return;
         }
-        long newlyGivenUp = peers.givenUp() & ~givenUp;
-        givenUp = peers.givenUp();
+        long newlyGivenUp = peers.verdicts.givenUp() & ~givenUp;
+        givenUp = peers.verdicts.givenUp();
         unreported = givenUp & (unreported | newlyGivenUp);
         long restMicros = hasAsked ? env.tuning().heartbeatMicros() : Timings.RETURN_STEP_MICROS;
         if (newlyGivenUp != 0 || (!changes.isUnderWay() && env.since(lookedAt) >= restMicros)) {

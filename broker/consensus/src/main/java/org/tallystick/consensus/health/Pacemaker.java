@@ -58,7 +58,8 @@ public final class Pacemaker {
 
     private boolean isLeaderOfNoUse(Partition partition) {
         return !peers.isFit(partition.leader())
-                || (partition.id != Catalog.GOVERNANCE_PARTITION && peers.isAloneInRefusingRecords(partition.leader()));
+                || (partition.id != Catalog.GOVERNANCE_PARTITION
+                        && peers.verdicts.isAloneInRefusingRecords(partition.leader()));
     }
 
     /** If none is, each next leader would be left at once too, as fast as the network allows. So all are left to their timers. */
@@ -98,7 +99,7 @@ public final class Pacemaker {
 
     /** True if all have given the leader up, and the next view needs no locks to be shown. Such a change need not queue. */
     public boolean isCheapToLeave(Partition partition) {
-        return (peers.givenUp() >> partition.leader() & 1) != 0
+        return (peers.verdicts.givenUp() >> partition.leader() & 1) != 0
                 && partition.isStarted()
                 && core.needsNoNewView(partition);
     }

@@ -19,6 +19,7 @@ public final class Peers {
     private final Shortage shortage;
     private final List<Peer> others;
     final BeatDetector beats;
+    final Verdicts verdicts;
     public final Detours detours;
 
     /** What its peers' heights say. It says the same itself, unless it is away for a {@link Shortage}. */
@@ -42,7 +43,6 @@ public final class Peers {
     /** Bit m is set if member m was unfit or unheard at the last update, and this node was in a position to tell. */
     private long unfit;
 
-    private long givenUp;
     private long absent;
 
     /** True once the node is about to stop. See {@link ControlledShutdown}. */
@@ -58,6 +58,7 @@ public final class Peers {
         this.shortage = shortage;
         others = usual.others();
         beats = new BeatDetector(env, usual);
+        verdicts = new Verdicts(env, this);
         detours = new Detours(env, this);
     }
 
@@ -158,14 +159,6 @@ public final class Peers {
         return !isShunned(member) && (member == env.self() ? isSelfFit : seemsFit(get(member)));
     }
 
-    /** True if it says that it takes no records, and the others could do without it. */
-    boolean isAloneInRefusingRecords(int member) {
-        return member != env.self()
-                && !get(member).hasRoom
-                && others.stream().filter(peer -> !peer.hasRoom).count()
-                        <= env.seat().maxFaulty();
-    }
-
     /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
     public long quorumSilenceMicros() {
         return Math.max(0, env.since(quorumHeardAt) - 2 * env.tuning().heartbeatMicros());
@@ -229,16 +222,6 @@ public final class Peers {
         return accused;
     }
 
-    boolean hasServedProbation(int member) {
-        Peer peer = get(member);
-        return standing == Standing.CURRENT
-                && peer.saysFit
-                && !peer.isLeaving()
-                && !isAloneInRefusingRecords(member)
-                && isFit(member)
-                && env.since(peer.wellSince) >= env.tuning().probationMicros();
-    }
-
     /** A member that asks to rejoin must own up to being unfit, which costs it the partitions that it leads. */
     public boolean isRejoining(int member, long boot) {
         return get(member).boot == boot && !get(member).saysFit;
@@ -270,26 +253,11 @@ public final class Peers {
             // One that only this node misses may still hear it, and need its votes.
             absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
         }
-        givenUp = plainlyUnfit() & unfit;
+        verdicts.update();
         detours.update();
         if (absent != absentBefore) {
             env.effects().absent(absent);
         }
-    }
-
-    /** One bit for each unfit member that the other honest ones find unfit too, so that asking to leave it is not in vain. */
-    long givenUp() {
-        return givenUp;
-    }
-
-    private long plainlyUnfit() {
-        long members = 0;
-        for (Peer peer : others) {
-            boolean isPlain =
-                    isMissedByAQuorum(peer) || isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
-            members |= isPlain ? 1L << peer.member : 0;
-        }
-        return members;
     }
 
     public long unfit() {

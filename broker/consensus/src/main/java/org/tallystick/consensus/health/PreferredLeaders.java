@@ -59,7 +59,7 @@ public final class PreferredLeaders {
                 back.relapses.onTrouble(env.since(back.handedAt));
                 back.size = 0;
             }
-            if (peers.hasServedProbation(peer.member)) {
+            if (peers.verdicts.hasServedProbation(peer.member)) {
                 takeStepIfDue(peer.member, back);
             }
         }
