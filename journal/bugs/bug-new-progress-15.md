@@ -21,7 +21,9 @@ The simulator has shown the same rule without a flood. In seed 13200065 with `--
 - The leader could serve members in turn. That would shorten the honest slices' wait. But the liars can show the last of their own slices to an honest member, who cannot see what is ahead of those, and counts them.
 - A leader that owns up could be spared in any number of partitions. It would still lose each one that is late, and the liars choose those. And a leader that is truly slow would lose its partitions one by one, each after a delay, and be handed them back.
 
-**The fix.** Both of those, each in part. While its window is full, the leader serves the members in turn, by bytes (`MemberTurns`). And against a leader that owns up, a replica counts only its own member's slices, which no
-other member's flood is ahead of. The leader still loses each partition that is late, which in a flood are the liars' own. A leader that is truly slow is late for every member's apps, and is accused as before.
+**The fix.** Both of those, each in part. While its window is full, the leader serves the members in turn, by bytes (`MemberTurns`). And against a leader that owns up, a replica counts other members' slices
+only if those of more than f members are late. The leader still loses each partition that is late, which in a flood are the liars' own. A leader that is truly slow is late for every member's apps, and is accused as before.
+
+A first version never counted other members' slices. In the story `relapse` a dragging leader then escaped for 6.5 s, probably since no home had eight late partitions of its own.
 
 **Test.** `FilledWindowTest#norWhereRoundsAreLong`.

@@ -152,6 +152,7 @@ public final class RequestTimers {
      */
     private long oldestSliceMicros(int leader, List<PublisherQueue> toCountAnew) {
         long oldest = 0;
+        long lateIssuers = 0;
         var doubtful = new HashSet<Partition>();
         Iterator<PublisherQueue> queues = requests.waitingFor(leader);
         for (int looked = 0; looked < PARTITIONS_PER_TICK && queues.hasNext(); looked++) {
@@ -179,9 +180,11 @@ public final class RequestTimers {
                 queue.wasStuck = queue.wasStuck || isStuck(queue);
                 boolean isDoubtful =
                         queue.wasStuck || lateness.ownsUpToStrain(leader) || pacemaker.hasLeaderLeft(queue.partition);
-                // Another member's slice may be behind any amount of that member's, which only the leader has.
-                boolean mayBeInAFlood =
-                        lateness.ownsUpToStrain(leader) && queue.first().issuer() != env.self();
+                // The slices of f other members may be behind any amount of theirs, which only the leader has.
+                lateIssuers |= 1L << queue.first().issuer();
+                boolean mayBeInAFlood = lateness.ownsUpToStrain(leader)
+                        && queue.first().issuer() != env.self()
+                        && Long.bitCount(lateIssuers) <= env.seat().maxFaulty();
                 boolean isOneOfMany = isDoubtful && doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT;
                 if (!isDoubtful || (isOneOfMany && !mayBeInAFlood)) {
                     oldest = Math.max(oldest, waited);
