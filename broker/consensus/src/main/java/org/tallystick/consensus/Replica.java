@@ -372,10 +372,8 @@ public final class Replica {
             case NewViews starts -> {
                 for (int i = 0; i < starts.views().size(); i++) {
                     NewView start = starts.views().get(i);
-                    int keysThrough = inspected.keysThrough(i);
-                    int recentKeysThrough = inspected.recentKeysThrough(i);
-                    partitions.ifHosted(
-                            start.partition(), in -> core.onNewView(in, start, keysThrough, recentKeysThrough));
+                    NewView.KeysThrough keys = inspected.keysThrough(i);
+                    partitions.ifHosted(start.partition(), in -> core.onNewView(in, start, keys));
                 }
             }
             case ViewQuery query -> partitions.ifHosted(query.partition(), in -> locks.onViewQuery(sender, in));
@@ -384,7 +382,7 @@ public final class Replica {
             case LockChain chain ->
                 partitions.ifHosted(
                         chain.proof().leaf().partition(),
-                        in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
+                        in -> locks.onLockChain(sender, in, chain, inspected.lockKeysThrough()));
             case LaneProbe probe -> lanes.onProbe(sender, probe);
             // The node answers these itself.
             case StandingQuery _, StandingReply _, Introduction _ -> {}

@@ -100,7 +100,10 @@ public final class BareCore implements Clock {
     /** The view starts at the next {@link #advance}. */
     public void enter(Partition partition, long view) {
         List.of(1, 2, 3, 4).forEach(this::hearSurveyFrom);
-        core.onNewView(partition, new NewView(view, partition.lock().leaf(), null, List.of()), 0, 0);
+        core.onNewView(
+                partition,
+                new NewView(view, partition.lock().leaf(), null, List.of()),
+                new NewView.KeysThrough(0, 0, 0));
     }
 
     public void advance() {

@@ -177,13 +177,13 @@ public final class Core {
         return follower == null || follower.ensureHeightSigned();
     }
 
-    public void onNewView(Partition partition, NewView start, int keysThrough, int recentKeysThrough) {
+    public void onNewView(Partition partition, NewView start, NewView.KeysThrough keys) {
         // A seat that begins to lie after the change could complete a commit which the retired key has hidden (P2).
-        boolean undoesItsLock = recentKeysThrough < epochs.lastRekeying()
+        boolean undoesItsLock = keys.ofViewChanges() < epochs.lastRekeying()
                 && partition.lock().leaf().outranks(start.base());
-        if (honours(keysThrough, partition)
+        if (honours(keys.all(), partition)
                 && !undoesItsLock
-                && !recovery().enacted().disowns(start.view(), recentKeysThrough)) {
+                && !recovery().enacted().disowns(start.view(), keys.recent())) {
             viewChanges.onNewView(partition, start);
         }
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
@@ -25,8 +26,8 @@ public final class InspectedMessage {
     @Nullable
     ProvenOffence proven;
 
-    List<Integer> keysThrough = List.of();
-    List<Integer> recentKeysThrough = List.of();
+    int lockKeysThrough;
+    List<NewView.KeysThrough> keysThrough = List.of();
     private final List<BadSignature> badSignatures = new ArrayList<>(0);
 
     InspectedMessage(int sender, PeerMessage message, Roster roster) {
@@ -48,14 +49,14 @@ public final class InspectedMessage {
         return roster;
     }
 
-    /** For each new view, or for a lock chain: the last epoch in which none of the keys behind it was retired. */
-    public int keysThrough(int index) {
-        return keysThrough.get(index);
+    /** For a lock chain: the last epoch in which none of the keys behind it was retired. */
+    public int lockKeysThrough() {
+        return lockKeysThrough;
     }
 
-    /** For each new view: the same, but without the proof of a base from before that view's recovery. */
-    public int recentKeysThrough(int index) {
-        return recentKeysThrough.get(index);
+    /** For each new view. */
+    public NewView.KeysThrough keysThrough(int index) {
+        return keysThrough.get(index);
     }
 
     /** For a survey: how many authority keys in use have signed its recovery, or 0 if it proves none. */

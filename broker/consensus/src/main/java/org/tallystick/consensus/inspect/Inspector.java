@@ -160,12 +160,11 @@ public final class Inspector {
             case Heartbeat heartbeat -> verifySurvey(verifier, heartbeat.survey(), result);
             case NewViews views -> {
                 result.keysThrough = new ArrayList<>(views.views().size());
-                result.recentKeysThrough = new ArrayList<>(views.views().size());
                 for (NewView view : views.views()) {
                     verifyNewView(verifier, view, result);
                 }
             }
-            case LockChain chain -> result.keysThrough = List.of(verifyLockChain(verifier, chain));
+            case LockChain chain -> result.lockKeysThrough = verifyLockChain(verifier, chain);
             case HistoryReply reply -> {
                 for (CertifiedRange range : reply.ranges()) {
                     verifier.verify(range);
@@ -312,8 +311,7 @@ public final class Inspector {
             withBase = Math.min(keysThrough, verifier.verifyQuorum(seat.groupId(), proof));
         }
         boolean isBaseRecent = LeaderSchedule.recoveryOf(base.view()) == LeaderSchedule.recoveryOf(start.view());
-        result.keysThrough.add(withBase);
-        result.recentKeysThrough.add(isBaseRecent ? withBase : keysThrough);
+        result.keysThrough.add(new NewView.KeysThrough(withBase, isBaseRecent ? withBase : keysThrough, keysThrough));
     }
 
     private int verifyLockChain(Verifier verifier, LockChain chain) throws InvalidProofException {

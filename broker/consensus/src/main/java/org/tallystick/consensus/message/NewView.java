@@ -19,6 +19,14 @@ import org.tallystick.ledger.roster.Group;
  */
 public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.ViewChange>> viewChanges)
         implements Encodable {
+    /**
+     * What inspection has found: the last epoch in which none of the keys behind a new view was retired.
+     *
+     * @param recent without the proof of a base from before that view's recovery
+     * @param ofViewChanges without the proof of any base
+     */
+    public record KeysThrough(int all, int recent, int ofViewChanges) {}
+
     public NewView {
         requireU64(view);
         requireAtMost(Group.MAX_SIZE, viewChanges);
