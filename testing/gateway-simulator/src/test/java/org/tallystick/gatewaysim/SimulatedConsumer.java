@@ -59,17 +59,23 @@ final class SimulatedConsumer {
     private boolean isAsking;
     private boolean isFetching;
     private long renewedAtMicros;
+    private long awayUntilMicros;
 
     SimulatedConsumer(GatewaySimulation simulation, GroupAudit audit) {
         this.world = simulation.world;
         this.audit = audit;
-        this.coordinator = new KafkaLinks(simulation);
-        this.leader = new KafkaLinks(simulation);
+        this.coordinator = new KafkaLinks(simulation, 0);
+        this.leader = new KafkaLinks(simulation, 0);
         world.repeat(150 * World.MILLISECOND, () -> true, this::step);
     }
 
     boolean owns(int partition) {
         return positions.containsKey(partition) && world.nowMicros() - renewedAtMicros < SESSION_MICROS;
+    }
+
+    /** It reads on, but does not reach its coordinator for a while. */
+    void loseTouch() {
+        awayUntilMicros = world.nowMicros() + world.dice().nextLong(2 * SESSION_MICROS);
     }
 
     private void step() {
@@ -81,7 +87,7 @@ final class SimulatedConsumer {
         if (partition != null && position != UNKNOWN && !isFetching) {
             fetch(partition, position, positions);
         }
-        if (isAsking) {
+        if (isAsking || world.nowMicros() < awayUntilMicros) {
             return;
         }
         if (mustJoin) {
@@ -211,17 +217,20 @@ final class SimulatedConsumer {
                 _ -> onConfirmed.run());
     }
 
-    private void fetch(int partition, long offset, Map<Integer, Long> assignment) {
-        isFetching = true;
+    static FetchRequestData fetchOf(String topic, int partition, long offset) {
         var part = new FetchPartition()
                 .setPartition(partition)
                 .setFetchOffset(offset)
                 .setPartitionMaxBytes(20_000);
-        var request = new FetchRequestData()
+        return new FetchRequestData()
                 .setMinBytes(1)
                 .setMaxWaitMs(200)
-                .setTopics(List.of(
-                        new FetchTopic().setTopic(GatewaySimulation.TOPIC).setPartitions(List.of(part))));
+                .setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(part))));
+    }
+
+    private void fetch(int partition, long offset, Map<Integer, Long> assignment) {
+        isFetching = true;
+        var request = fetchOf(GatewaySimulation.TOPIC, partition, offset);
         leader.<FetchResponseData>askLeader(
                 request,
                 12,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -32,6 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -175,6 +178,19 @@ class KafkaToolboxTest {
             assertThat(admin.describeConfigs(List.of(broker)).all().get().values())
                     .map(settings -> settings.get("auto.create.topics.enable").value())
                     .containsExactly("false");
+        }
+    }
+
+    @Test
+    void aShareGroupFailsAtOnce() {
+        try (var consumer = new KafkaShareConsumer<>(
+                rig.settings("group.id=queue"), new StringDeserializer(), new StringDeserializer())) {
+            consumer.subscribe(List.of(rig.topic(1)));
+
+            assertThatThrownBy(() -> GatewayRig.until(
+                            "it failed",
+                            () -> !consumer.poll(Duration.ofMillis(50)).isEmpty()))
+                    .isInstanceOf(UnsupportedVersionException.class);
         }
     }
 
