@@ -30,6 +30,35 @@ Pinned nodes on an idle machine of 32 cores, 25,000 messages a second in memory,
 | Work first | 342 | 80; 31 | 134 | 2,311 |
 | And no branch left out | 270 | 52; 35 | 13 | 2,288 |
 
+In both runs two more members froze 4 s after the first had woken. It had not caught up, the quorum needed it, and all stood still for 1.3 s.
+
+**The gain is not confirmed by alternating runs.** The one attempt met an overloaded host: its cores waited 470 to 2,100 s in a call, where under 20 is usual.
+
+| In this order | Before | Now | Before | Now |
+|---|---|---|---|---|
+| The calm p99, ms | 164 | 80 | 329 | 1,851 |
+| The slowest message with one frozen, and with two | 1,003; 626 | 481; 382 | 378; 1,064 | 2,088; 7,372 |
+
+A run with 42,000 partitions on that host was behind before its first fault, and 460,000 publishes timed out. No run had a violation.
+
+## The other workloads
+
+These are single runs of shortened workloads, with a tenth of the clients. *Pinned* is at 25,000 messages a second. *Crowded* is at 5,000 on twelve shared cores, with `-XX:+AlwaysPreTouch`.
+
+| Workload | Where | Result |
+|---|---|---|
+| Two frozen | Crowded | 253 ms, and 408 at their return |
+| `hiccups` | Crowded | 176, 187, 171 and 116 ms |
+| 42,000 partitions | Crowded | 337 ms with one frozen and 284 with two. When the two returned, 2,671 ms and about 14,000 further changes of leader, which is not explained |
+| `gray`: a cut, a deaf member, one starved, two | Pinned | 1,081, 888, 1,810 and 1,196 ms before the resend into a detour and with the factor of 25. Then 790, 872, 1,384 and 1,114, on a busy host. During the cut the p99 stays at twice the calm |
+| `liars` | Crowded | `equivocate` 1,843 ms, `tamper` 753, `spam` 839. The lies in between found the liars leading nothing |
+| `liars`, before these changes | Pinned | `censor` 761 ms, `stale` 880, `spam` 1,245. With a third and fourth liar soon after those, more than f were accused, so none was shunned: `drag` lasted, and `equivocate` cost 6.6 s |
+| `slander`, for 50 s | Crowded | 97 partitions moved while the nodes were cold, from a member that five nodes found silent, and went back. Nobody else was replaced |
+| `stairs` up to 110,000 a second | Pinned | Before these changes, no leader changed up to 75,000, and one was sentenced at 110,000. With them, on a busy host, none changed, and about 87,000 got through |
+| `flood`, before these changes | Pinned | The others' p99 rose from 22 ms to between 70 and 224 |
+
+`relapse`, `storm` and 600 partitions have no result on real processes. Where a false alarm was traced, collector's pauses of 70 to 175 ms were in the log.
+
 ## Dead links
 
 A detour began only after a second of silence, and what had been sent into the link waited for the timer. It now begins with the detector's word, and takes those slices along. A member that cannot hear a leader is told of new heights every 20 ms,

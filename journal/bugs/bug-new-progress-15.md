@@ -24,6 +24,7 @@ The simulator has shown the same rule without a flood. In seed 13200065 with `--
 **The fix.** Both of those, each in part. While its window is full, the leader serves the members in turn, by bytes (`MemberTurns`). And against a leader that owns up, a replica counts other members' slices
 only if those of more than f members are late. The leader still loses each partition that is late, which in a flood are the liars' own. A leader that is truly slow is late for every member's apps, and is accused as before.
 
-A first version never counted other members' slices. In the story `relapse` a dragging leader then escaped for 6.5 s, probably since no home had eight late partitions of its own.
+A first version never counted other members' slices. A liar that feigns strain could then have dragged wherever no home has eight late partitions of its own.
+In the story `relapse` a dragging leader once escaped for 6.5 s. The present rule did not change that run's verdict, so its cause is not known.
 
 **Test.** `FilledWindowTest#norWhereRoundsAreLong`.
