@@ -59,6 +59,8 @@ These are single runs of shortened workloads, with a tenth of the clients. *Pinn
 
 `relapse`, `storm` and 600 partitions have no result on real processes. Where a false alarm was traced, collector's pauses of 70 to 175 ms were in the log.
 
+Two stories miss their targets with and without these changes: `relapse` with a p99 of 339 ms against 112, and one of `spam`'s seeds, with 119 against 110 here and 114 against 111 before.
+
 ## Dead links
 
 A detour began only after a second of silence, and what had been sent into the link waited for the timer. It now begins with the detector's word, and takes those slices along. A member that cannot hear a leader is told of new heights every 20 ms,

@@ -25,6 +25,6 @@ The simulator has shown the same rule without a flood. In seed 13200065 with `--
 only if those of more than f members are late. The leader still loses each partition that is late, which in a flood are the liars' own. A leader that is truly slow is late for every member's apps, and is accused as before.
 
 A first version never counted other members' slices. A liar that feigns strain could then have dragged wherever no home has eight late partitions of its own.
-In the story `relapse` a dragging leader once escaped for 6.5 s. The present rule did not change that run's verdict, so its cause is not known.
+This rule was suspected when a dragging leader escaped for 20 s in the story `relapse`. But that story has the same p99 without it.
 
 **Test.** `FilledWindowTest#norWhereRoundsAreLong`.
