@@ -96,6 +96,9 @@ public final class RequestTimers {
         }
         boolean hasWork = times.hasBatchesToCome() || !backlog.isEmpty();
         watched.set(partition.index, hasWork);
+        if (hasWork && pacemaker.isCheapToLeave(partition) && pacemaker.leavesAtOnce(partition)) {
+            pacemaker.complain(partition);
+        }
         if (hasWork
                 && ((peers.unfit() >> partition.leader() & 1) != 0
                         || partition.needsRenewal()
@@ -149,6 +152,7 @@ public final class RequestTimers {
      */
     private long oldestSliceMicros(int leader, List<PublisherQueue> toCountAnew) {
         long oldest = 0;
+        long lateIssuers = 0;
         var doubtful = new HashSet<Partition>();
         Iterator<PublisherQueue> queues = requests.waitingFor(leader);
         for (int looked = 0; looked < PARTITIONS_PER_TICK && queues.hasNext(); looked++) {
@@ -176,9 +180,15 @@ public final class RequestTimers {
                 queue.wasStuck = queue.wasStuck || isStuck(queue);
                 boolean isDoubtful =
                         queue.wasStuck || lateness.ownsUpToStrain(leader) || pacemaker.hasLeaderLeft(queue.partition);
-                if (!isDoubtful || (doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT)) {
+                // The slices of f other members may be behind any amount of theirs, which only the leader has.
+                lateIssuers |= 1L << queue.first().issuer();
+                boolean mayBeInAFlood = lateness.ownsUpToStrain(leader)
+                        && queue.first().issuer() != env.self()
+                        && Long.bitCount(lateIssuers) <= env.seat().maxFaulty();
+                boolean isOneOfMany = isDoubtful && doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT;
+                if (!isDoubtful || (isOneOfMany && !mayBeInAFlood)) {
                     oldest = Math.max(oldest, waited);
-                } else if (!queue.wasStuck
+                } else if ((!queue.wasStuck || isOneOfMany)
                         && queue.first().isSigned()
                         && waited > lateness.allowanceMicros(leader) + Timings.LEADER_STALL_MICROS) {
                     // So owning up spares a leader the accusation, but gains it no time.
@@ -269,7 +279,7 @@ public final class RequestTimers {
                 waited = Math.max(waited, chase(queue, period));
             }
         }
-        if (waited >= (pacemaker.leavesAtOnce(partition) ? 0 : 2 * period)) {
+        if (waited >= (pacemaker.leavesAtOnce(partition) ? 0 : 2 * period + peers.quorumSilenceMicros())) {
             pacemaker.complain(partition);
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);
@@ -282,7 +292,8 @@ public final class RequestTimers {
     private long chase(PublisherQueue queue, long period) {
         Partition partition = queue.partition;
         int leader = partition.leader();
-        if (Math.max(queue.since, queue.resentAt) < peers.get(leader).backInTouchAt()) {
+        if (Math.max(queue.since, queue.resentAt) < peers.get(leader).backInTouchAt()
+                || peers.detours.isNewSince(leader, queue.resentAt)) {
             requests.resendToLeader(queue);
         }
         long waited = timeout.waited(partition, queue.since);
