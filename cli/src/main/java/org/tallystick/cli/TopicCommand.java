@@ -1,5 +1,8 @@
 package org.tallystick.cli;
 
+import org.tallystick.client.model.ClientException;
+import java.util.concurrent.CompletableFuture;
+import org.tallystick.client.model.Failure;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,7 @@ final class TopicCommand {
         CreateTopic request = wanted.command();
         try (TallyClient client = profile.connect()) {
             TopicCreation creation =
-                    client.createTopic(placedByLoad(request, client)).join();
+                    createByLoad(request, client);
             Topic topic = creation.topic();
             String terms = topic.terms() + ".";
             System.out.println(
@@ -54,6 +57,18 @@ final class TopicCommand {
                         "No other app may use it. Widening either list takes a quorum of the members: see `tally propose access`.");
             }
         }
+    }
+
+    /** The least busy groups are only a preference. The member may have used up its share of them, or another run have picked others. */
+    private static TopicCreation createByLoad(CreateTopic request, TallyClient client) {
+        CreateTopic placed = placedByLoad(request, client);
+        return client.createTopic(placed)
+                .exceptionallyCompose(error -> !placed.equals(request)
+                                && Tally.unwrap(error) instanceof ClientException refusal
+                                && (refusal.failure() == Failure.TOPIC_NOT_CREATED || refusal.failure() == Failure.TOPIC_DIFFERS)
+                        ? client.createTopic(request)
+                        : CompletableFuture.failedFuture(error))
+                .join();
     }
 
     /** A topic that exists is asked for as it is, so that the command can be repeated. */

@@ -41,7 +41,10 @@ public final class GrowthWatch {
     private static final class Informant {
         final Link link;
         final Set<String> unasked = new TreeSet<>();
-        final Set<String> postponed = new HashSet<>(0);
+        
+/** Those that it is asked about again later, whatever it announces meanwhile. A liar could otherwise keep the client replaying the log. */
+ final Set<String> postponed = new HashSet<>(0);
+
         long topicBits;
         boolean isBusy;
 
@@ -49,7 +52,11 @@ public final class GrowthWatch {
             this.link = link;
         }
 
-        boolean names(String topic) {
+        void owe(String topic) {
+ if (!postponed.contains(topic)) { unasked.add(topic); }
+ }
+
+ boolean names(String topic) {
             return !link.isClosed() && (topicBits & ToClient.Grown.bitOf(topic)) != 0;
         }
     }
@@ -97,7 +104,7 @@ public final class GrowthWatch {
         informant.topicBits |= notice.topicBits();
         for (String topic : topics.namesInUse()) {
             if ((notice.topicBits() & ToClient.Grown.bitOf(topic)) != 0) {
-                informant.unasked.add(topic);
+ informant.owe(topic);
             }
         }
         askNext(informant);
@@ -107,7 +114,7 @@ public final class GrowthWatch {
     void onLayout(TopicLayout topic, boolean isGrowth) {
         for (Informant informant : informants.values()) {
             if (!isGrowth && informant.names(topic.name())) {
-                informant.unasked.add(topic.name());
+                informant.owe(topic.name());
                 askNext(informant);
             }
         }
@@ -129,12 +136,16 @@ public final class GrowthWatch {
         informant.unasked.remove(topic);
         informant.isBusy = true;
         informant.link.askPastTheGate(questionAbout(topic), answer -> {
-            if (answer instanceof ToClient.Placed shown) {
-                take(informant.link, topic, shown, () -> askLaterIfUnmatched(informant, topic, shown));
+            if (answer instanceof ToClient.Placed shown && isNews(topic, shown)) {
+                informant.postponed.add(topic);
+                // If it is still news afterwards, too few members have answered, or this one serves a lost log.
+                take(informant.link, topic, shown, () -> askAgain(informant, topic, isNews(topic, shown) ? TIMEOUT_MICROS : 0));
             } else if (answer instanceof ToClient.Failed failed && failed.problem() != QueryError.FORBIDDEN) {
-                askLater(informant, topic, RETRY_MICROS);
+                informant.postponed.add(topic);
+                askAgain(informant, topic, RETRY_MICROS);
             }
-            informant.isBusy = false;
+            informant.unasked.removeAll(informant.postponed);
+ informant.isBusy = false;
             askNext(informant);
         });
     }
@@ -149,23 +160,12 @@ public final class GrowthWatch {
         return known == null ? 0 : known.lastPlacement().firstPartition();
     }
 
-    /** Too few members may have answered, or the member may serve a lost log. */
-    private void askLaterIfUnmatched(Informant informant, String topic, ToClient.Placed shown) {
-        if (isNews(topic, shown)) {
-            askLater(informant, topic, TIMEOUT_MICROS);
-        }
-    }
-
-    private void askLater(Informant informant, String topic, long delayMicros) {
-        if (informant.postponed.add(topic)) {
-            scheduler
-                    .alarm(() -> {
-                        informant.postponed.remove(topic);
-                        informant.unasked.add(topic);
-                        askNext(informant);
-                    })
-                    .setIn(delayMicros);
-        }
+    private void askAgain(Informant informant, String topic, long delayMicros) {
+        scheduler.alarm(() -> {
+            informant.postponed.remove(topic);
+            informant.owe(topic);
+            askNext(informant);
+        }).setIn(delayMicros);
     }
 
     private boolean isNews(String topic, ToClient.Placed shown) {
