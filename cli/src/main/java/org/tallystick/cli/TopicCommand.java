@@ -1,12 +1,12 @@
 package org.tallystick.cli;
 
-import org.tallystick.client.model.ClientException;
-import java.util.concurrent.CompletableFuture;
-import org.tallystick.client.model.Failure;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
@@ -36,8 +36,7 @@ final class TopicCommand {
     void create(@Mixin TopicOptions wanted, @Mixin ProfileOptions profile) {
         CreateTopic request = wanted.command();
         try (TallyClient client = profile.connect()) {
-            TopicCreation creation =
-                    createByLoad(request, client);
+            TopicCreation creation = createByLoad(request, client);
             Topic topic = creation.topic();
             String terms = topic.terms() + ".";
             System.out.println(
@@ -65,7 +64,8 @@ final class TopicCommand {
         return client.createTopic(placed)
                 .exceptionallyCompose(error -> !placed.equals(request)
                                 && Tally.unwrap(error) instanceof ClientException refusal
-                                && (refusal.failure() == Failure.TOPIC_NOT_CREATED || refusal.failure() == Failure.TOPIC_DIFFERS)
+                                && (refusal.failure() == Failure.TOPIC_NOT_CREATED
+                                        || refusal.failure() == Failure.TOPIC_DIFFERS)
                         ? client.createTopic(request)
                         : CompletableFuture.failedFuture(error))
                 .join();

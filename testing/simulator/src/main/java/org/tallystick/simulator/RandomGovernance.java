@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.faults.lies.Dice;
@@ -26,6 +27,7 @@ import org.tallystick.simulator.world.World;
 /** Members who keep changing one topic's publishers and retention, and revoking credentials, while guests publish to it. */
 final class RandomGovernance {
     private static final String TOPIC = "customs.guarded";
+    private static final int TEMPTATIONS = 4;
 
     private final SimulatedExchange exchange;
     private final World world;
@@ -36,7 +38,12 @@ final class RandomGovernance {
 
     private final List<GuestApp> guests = new ArrayList<>();
     private @Nullable Topic topic;
+
+    /** Every member leads one of its partitions, and so is tempted with a forbidden slice before any other lie can cost it the lead. */
+    private @Nullable Topic closed;
+
     private int messages;
+    private int temptations;
     private int pendingMotions;
 
     RandomGovernance(SimulatedExchange exchange) {
@@ -51,6 +58,16 @@ final class RandomGovernance {
     }
 
     void addTopic() {
+        AppSet residentAlone =
+                AppSet.of(founders.roster().memberName(resident.id().member()) + "/"
+                        + resident.id().name());
+        var command =
+                new CreateTopic("customs.closed", founders.size()).with(new Access(residentAlone, AppSet.EVERYONE));
+        GuestApp outsider = exchange.guestAt(dice.nextInt(founders.size()));
+        exchange.createTopic(command, 0, created -> {
+            closed = created;
+            IntStream.range(0, created.partitionCount()).forEach(index -> outsider.publish(created, index));
+        });
         var access = new Access(drawPublishers(), AppSet.EVERYONE);
         exchange.createTopic(
                 new CreateTopic(TOPIC, dice.nextInt(1, founders.size() + 1), drawRetention(), false, 2, access),
@@ -62,12 +79,23 @@ final class RandomGovernance {
     }
 
     boolean isSettled() {
-        return topic != null && pendingMotions == 0;
+        return topic != null && closed != null && pendingMotions == 0;
     }
 
     void flow(long durationMicros, BooleanSupplier goesOn) {
         world.repeat(durationMicros / dice.nextInt(20, 80), goesOn, this::publish);
         world.repeat(durationMicros / dice.nextInt(2, 8), goesOn, this::propose);
+        world.repeat(World.SECOND / 4, () -> goesOn.getAsBoolean() && temptations < TEMPTATIONS, this::temptTheLeaders);
+    }
+
+    /** A liar smuggles a slice only in a batch that it proposes anyway. */
+    private void temptTheLeaders() {
+        Topic target = closed;
+        if (target != null) {
+            temptations++;
+            IntStream.range(0, target.partitionCount())
+                    .forEach(index -> resident.publish(target, index, "resident " + messages++, 10));
+        }
     }
 
     void publish() {

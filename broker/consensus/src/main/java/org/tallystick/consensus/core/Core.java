@@ -424,6 +424,10 @@ public final class Core {
         return ordering.isSettled(vote);
     }
 
+    public boolean hasRoomForCheckpoints(long windowBytes) {
+        return rounds.hasRoomForCheckpoints(seat.member(), windowBytes);
+    }
+
     public boolean hasRoomToPropose(long windowBytes) {
         return shared.eligibility().isDiskVouchedFor() && rounds.hasRoomToPropose(seat.member(), windowBytes);
     }

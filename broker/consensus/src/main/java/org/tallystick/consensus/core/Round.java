@@ -26,6 +26,7 @@ final class Round {
     final @Nullable Slot[] slots;
 
     int openSlots;
+    int openCheckpoints;
     boolean wasShownAsLate;
 
     /** True once it has taken so long that its partitions' timers run for it. */

@@ -40,7 +40,17 @@ public final class Rounds {
         final ArrayDeque<Round> untimed = new ArrayDeque<>();
         final LinkedHashMap<BundleId, List<EarlyVote>> earlyVotes = new LinkedHashMap<>();
         long bytes;
+        long checkpointBytes;
+        int roundsWithCheckpoints;
+        int roundsOfCheckpointsAlone;
         int earlyVoteCount;
+
+        /** Adds a round as it is now to those two counts, or takes it off. */
+        void count(Round round, int step) {
+            roundsWithCheckpoints += round.openCheckpoints > 0 ? step : 0;
+            roundsOfCheckpointsAlone +=
+                    round.openCheckpoints > 0 && round.openCheckpoints == round.openSlots ? step : 0;
+        }
     }
 
     private final Map<BundleId, Round> byId = new HashMap<>();
@@ -65,7 +75,12 @@ public final class Rounds {
         share.untimed.add(round);
         for (Slot slot : round.slots) {
             share.bytes += slot == null ? 0 : slot.costBytes;
+            if (slot != null && slot.isCheckpoint) {
+                share.checkpointBytes += slot.costBytes;
+                round.openCheckpoints++;
+            }
         }
+        share.count(round, 1);
         while (share.bytes > MAX_BYTES_PER_PROPOSER || share.rounds.size() > MAX_ROUNDS_PER_PROPOSER) {
             share.rounds.getFirst().forEachOpenSlot(this::close);
         }
@@ -100,7 +115,14 @@ public final class Rounds {
         slot.isClosed = true;
         round.slots[slot.index] = null;
         share.bytes -= slot.costBytes;
-        if (--round.openSlots == 0) {
+        share.count(round, -1);
+        if (slot.isCheckpoint) {
+            share.checkpointBytes -= slot.costBytes;
+            round.openCheckpoints--;
+        }
+        round.openSlots--;
+        share.count(round, 1);
+        if (round.openSlots == 0) {
             BundleId id = round.bundle.id();
             byId.remove(id);
             finished[placeOf(id)] = id.root().a();
@@ -139,9 +161,17 @@ public final class Rounds {
         return allowanceBytes / 4;
     }
 
+    /** Checkpoints do not count. Honest voters may refuse them for their date, and that must hold up no other partition's records. */
     boolean hasRoomToPropose(int member, long windowBytes) {
         Share share = shares.get(member);
-        return share.bytes <= windowBytes && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
+        return share.bytes - share.checkpointBytes <= windowBytes
+                && share.rounds.size() - share.roundsOfCheckpointsAlone < MAX_ROUNDS_PER_PROPOSER / 2;
+    }
+
+    /** They have a smaller window of their own, so that the two together stay well within what a follower holds. */
+    boolean hasRoomForCheckpoints(int member, long windowBytes) {
+        Share share = shares.get(member);
+        return share.checkpointBytes <= windowBytes / 2 && share.roundsWithCheckpoints < MAX_ROUNDS_PER_PROPOSER / 4;
     }
 
     void expire(long now, boolean isFarBehind) {

@@ -30,6 +30,7 @@ public final class Slot {
     final boolean hasTags;
 
     final int costBytes;
+    final boolean isCheckpoint;
 
     /** Null until the governance log has created it here. */
     @Nullable
@@ -50,6 +51,7 @@ public final class Slot {
         this.batch = entry.batch();
         this.leaf = Leaf.of(entry.view(), batch);
         this.costBytes = batch.sizeBytes() + OVERHEAD_BYTES;
+        this.isCheckpoint = batch.checkpoint() != null;
         this.hasTags = mayRefuseTags && entry.hasTags();
         this.isAdmitted = isAdmitted;
     }

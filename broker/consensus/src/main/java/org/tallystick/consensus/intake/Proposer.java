@@ -3,8 +3,10 @@ package org.tallystick.consensus.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Core;
@@ -55,6 +57,10 @@ public final class Proposer {
     private final Waves waves;
     private final LaneQueues lanes;
     private final long windowBytes;
+
+    /** Those whose checkpoint has found the window for checkpoints full. */
+    private final Set<Partition> awaitingRoom = new LinkedHashSet<>();
+
     private final RoutineCheckpoints routine;
 
     /** True if the last proposal had no room for all that waited. The rest follows at once. */
@@ -123,6 +129,10 @@ public final class Proposer {
 
     /** Proposes at once after a quiet spell, and otherwise with the next wave. */
     public void proposeIfDue() {
+        if (!awaitingRoom.isEmpty() && core.hasRoomForCheckpoints(windowBytes)) {
+            awaitingRoom.forEach(this::makeReady);
+            awaitingRoom.clear();
+        }
         routine.releaseIfDue();
         if (env.now() >= readyDueAt()) {
             routine.releaseSome();
@@ -151,6 +161,9 @@ public final class Proposer {
      * only now, and they cannot see what holds it up.
      */
     public void countWhatAwaitsRoom() {
+        awaitingRoom.stream()
+                .filter(partition -> partition.mayPropose() && partition.inherited() != null)
+                .forEach(requests::includeInherited);
         if (!core.hasRoomToPropose(windowBytes)) {
             ready.stream().filter(Partition::mayPropose).forEach(requests::includeInherited);
         }
@@ -231,7 +244,9 @@ public final class Proposer {
     private Proposal.@Nullable Entry nextEntry(Partition partition) {
         Batch inherited = partition.inherited();
         if (inherited != null) {
-            return new Proposal.Entry(partition.view(), inherited, List.of());
+            return inherited.checkpoint() == null || findsRoomForCheckpoint(partition)
+                    ? new Proposal.Entry(partition.view(), inherited, List.of())
+                    : null;
         }
         if (!partition.chain.backsLessThan(PIPELINE_BATCHES, PIPELINE_BYTES)
                 || partition.chain.awaitsGovernanceCertificate()) {
@@ -243,6 +258,7 @@ public final class Proposer {
         int level = partitions.catalog().levelFor(partition.id, governanceHeight);
         long checkpointMillis = core.checkpoints().timeFor(partition, env.wallMillis());
         Checkpoint checkpoint = takesCheckpointNow(partition, governanceHeight, routine.takeTurn(partition))
+                        && findsRoomForCheckpoint(partition)
                 ? core.checkpoints()
                         .next(
                                 partition,
@@ -283,6 +299,14 @@ public final class Proposer {
                         List.of(slices))
                 .atLevel(level);
         return new Proposal.Entry(partition.view(), batch, List.of(authenticators));
+    }
+
+    private boolean findsRoomForCheckpoint(Partition partition) {
+        boolean hasRoom = core.hasRoomForCheckpoints(windowBytes);
+        if (!hasRoom) {
+            awaitingRoom.add(partition);
+        }
+        return hasRoom;
     }
 
     /** The one that the next batch will name, as heights never fall. */

@@ -41,9 +41,9 @@ public final class GrowthWatch {
     private static final class Informant {
         final Link link;
         final Set<String> unasked = new TreeSet<>();
-        
-/** Those that it is asked about again later, whatever it announces meanwhile. A liar could otherwise keep the client replaying the log. */
- final Set<String> postponed = new HashSet<>(0);
+
+        /** Those that it is asked about again later, whatever it announces meanwhile. A liar could otherwise keep the client replaying the log. */
+        final Set<String> postponed = new HashSet<>(0);
 
         long topicBits;
         boolean isBusy;
@@ -53,10 +53,12 @@ public final class GrowthWatch {
         }
 
         void owe(String topic) {
- if (!postponed.contains(topic)) { unasked.add(topic); }
- }
+            if (!postponed.contains(topic)) {
+                unasked.add(topic);
+            }
+        }
 
- boolean names(String topic) {
+        boolean names(String topic) {
             return !link.isClosed() && (topicBits & ToClient.Grown.bitOf(topic)) != 0;
         }
     }
@@ -104,7 +106,7 @@ public final class GrowthWatch {
         informant.topicBits |= notice.topicBits();
         for (String topic : topics.namesInUse()) {
             if ((notice.topicBits() & ToClient.Grown.bitOf(topic)) != 0) {
- informant.owe(topic);
+                informant.owe(topic);
             }
         }
         askNext(informant);
@@ -139,13 +141,17 @@ public final class GrowthWatch {
             if (answer instanceof ToClient.Placed shown && isNews(topic, shown)) {
                 informant.postponed.add(topic);
                 // If it is still news afterwards, too few members have answered, or this one serves a lost log.
-                take(informant.link, topic, shown, () -> askAgain(informant, topic, isNews(topic, shown) ? TIMEOUT_MICROS : 0));
+                take(
+                        informant.link,
+                        topic,
+                        shown,
+                        () -> askAgain(informant, topic, isNews(topic, shown) ? TIMEOUT_MICROS : 0));
             } else if (answer instanceof ToClient.Failed failed && failed.problem() != QueryError.FORBIDDEN) {
                 informant.postponed.add(topic);
                 askAgain(informant, topic, RETRY_MICROS);
             }
             informant.unasked.removeAll(informant.postponed);
- informant.isBusy = false;
+            informant.isBusy = false;
             askNext(informant);
         });
     }
@@ -161,11 +167,13 @@ public final class GrowthWatch {
     }
 
     private void askAgain(Informant informant, String topic, long delayMicros) {
-        scheduler.alarm(() -> {
-            informant.postponed.remove(topic);
-            informant.owe(topic);
-            askNext(informant);
-        }).setIn(delayMicros);
+        scheduler
+                .alarm(() -> {
+                    informant.postponed.remove(topic);
+                    informant.owe(topic);
+                    askNext(informant);
+                })
+                .setIn(delayMicros);
     }
 
     private boolean isNews(String topic, ToClient.Placed shown) {
