@@ -15,6 +15,7 @@ import org.tallystick.consensus.catchup.GovernanceFetcher;
 import org.tallystick.consensus.catchup.LockExchange;
 import org.tallystick.consensus.catchup.LostGovernance;
 import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
+import org.tallystick.consensus.catchup.ResumePoints;
 import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
 import org.tallystick.consensus.core.Core;
@@ -406,6 +407,10 @@ public final class Replica {
     /** The member's next proposal has waited so long for this replica's thread. */
     public void onProposalWaited(int member, long micros) {
         peers.get(member).onProposalWaited(micros, clock.now);
+    }
+
+    public ResumePoints resumePoints() {
+        return catchUp.resumePoints();
     }
 
     /** Evidence that a client has brought, or that this node kept before its start. */
