@@ -30,6 +30,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -73,6 +74,10 @@ public final class LogQueries {
         return in(name, this::extent).thenApply(Extent::span);
     }
 
+    public CompletableFuture<PartitionSize> sizeOf(TopicPartition name) {
+        return in(name, this::extent).thenApply(extent -> new PartitionSize(extent.span(), extent.keptBytes()));
+    }
+
     /** Adds the last batch with messages to a position at a checkpoint. If no member shows that in time, it stays as it is. */
     CompletableFuture<Position> withLastMessages(Position checkpoint) {
         var last = new LastMessages(trusted, checkpoint);
@@ -92,7 +97,7 @@ public final class LogQueries {
     }
 
     /** @param heads also knows what the last recovery kept */
-    private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint) {}
+    private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint, long keptBytes) {}
 
     private CompletableFuture<Extent> extent(Place place) {
         var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
@@ -108,7 +113,7 @@ public final class LogQueries {
                     var newest = isNewer ? checkpoint.positionIn(place.name()) : end.positionIn(place.name());
                     boolean possiblyStale = Math.min(some.answers(), heads.answers()) < trusted.members.quorum();
                     var span = new LogSpan(checkpoint.trimPointIn(place.name()), newest, possiblyStale);
-                    return new Extent(span, end, isNewer || end.isCheckpoint());
+                    return new Extent(span, end, isNewer || end.isCheckpoint(), checkpoint.keptBytes());
                 });
     }
 
