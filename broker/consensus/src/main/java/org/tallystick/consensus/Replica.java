@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.catchup.AbandonedBatches;
 import org.tallystick.consensus.catchup.CatchUp;
@@ -44,7 +43,6 @@ import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
-import org.tallystick.consensus.health.MemberConduct;
 import org.tallystick.consensus.health.OwedDecisions;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.Peer;
@@ -93,7 +91,6 @@ import org.tallystick.consensus.message.StandingReply;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
-import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
@@ -669,90 +666,29 @@ public final class Replica {
         return core.recovery().enacted().number();
     }
 
-    /** How many authority keys in use have signed its last recovery, or 0 if it can prove none. */
-    public int recoverySigners() {
-        return core.recoverySigners();
-    }
-
-    /** The number of its last recovery if the governance log does not list that, or 0. */
-    public int unloggedRecovery() {
-        int number = core.recovery().enacted().number();
-        boolean isLogged = partitions.catalog().recoveries().all().stream()
-                .map(ApprovedRecovery::plan)
-                .anyMatch(plan -> plan.group() == env.seat().groupId() && plan.number() == number);
-        return isLogged ? 0 : number;
+    public ReplicaGauges gauges() {
+        return new ReplicaGauges(
+                env,
+                core,
+                partitions,
+                strain,
+                lateness,
+                timeout,
+                peers,
+                lag,
+                preferredLeaders,
+                requestTimers,
+                catchUp,
+                lostGovernance);
     }
 
     public ReplicaStatus status() {
         return ReplicaStatus.of(core, peers, heartbeats, requests, requestTimers, leaderChanges, certifiedBatches);
     }
 
-    /** By member. */
-    public List<SharesInUse> sharesInUse() {
-        return IntStream.range(0, env.seat().size())
-                .mapToObj(member -> SharesInUse.of(member, core, clock.wallMillis))
-                .toList();
-    }
-
-    /** How many open proposals this node's member has yet to vote on. */
-    public long proposalsAwaitingVote() {
-        return SharesInUse.proposalsAwaitingVoteOf(env.self(), partitions.catalog(), clock.wallMillis);
-    }
-
-    /** Looks at a few more partitions. */
-    public void countPublisherIds(PublisherIdsInUse.Count count) {
-        count.goOn(partitions.all());
-    }
-
-    public Leadership leadership() {
-        return Leadership.of(partitions.all(), requestTimers::awaitsLeader);
-    }
-
-    public LeaderGauges leaderGauges() {
-        return new LeaderGauges(
-                timeout.periodMicros(), lateness.allowanceMicros(), strain.micros(), preferredLeaders.borrowed());
-    }
-
-    public MemberConduct conduct(int member) {
-        return peers.conduct(member);
-    }
-
     /** That of the latest roster that it has proof of. */
     public int epoch() {
         return core.epochs().roster().epoch();
-    }
-
-    /** The exchange's format level, by the governance log that this replica has. */
-    public int formatLevel() {
-        return core.partitions().catalog().level();
-    }
-
-    /** While there are any, the last change of this group's keys is not complete here. */
-    public int partitionsAwaitingRekeyCheckpoint() {
-        return core.checkpoints().partitionsAwaitingRekey();
-    }
-
-    /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
-    public long batchesBehind() {
-        return lag.batchesBehind();
-    }
-
-    /** In how many partitions it is seconds behind an honest peer, so that no quorum could count on it there. */
-    public int partitionsFarBehind() {
-        return lag.partitionsFarBehind();
-    }
-
-    /** In how many partitions it holds batches that a recovery gave up, its copy of the governance log included. Only an empty folder mends that. */
-    public long partitionsOnALostBranch() {
-        return partitions.all().stream()
-                        .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
-                        .count()
-                + (lostGovernance.isShown() ? 1 : 0);
-    }
-
-    /** The size of the ranges that it has taken from peers in catching up, since this start. */
-    public long bytesFetched() {
-        return catchUp.bytesFetched();
     }
 
     /** 0 for a partition that is not known here. */

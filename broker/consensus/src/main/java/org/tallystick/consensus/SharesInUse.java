@@ -6,7 +6,6 @@ import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.intake.DiskShares;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.GovernanceShares;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.RowStock;
@@ -38,15 +37,6 @@ public record SharesInUse(
                 new Share(log.usedBytes(name, true, wallMillis), log.shareBytes(name, true)),
                 fullestAppPercent(member, core.holdings(), catalog.rules().appBytesOf(name)),
                 100 - 100L * catalog.rowStock().rowsLeft(member) / RowStock.ROWS);
-    }
-
-    static long proposalsAwaitingVoteOf(int member, Catalog catalog, long wallMillis) {
-        String own = catalog.roster().memberName(member);
-        return catalog.decisions().all().stream()
-                .filter(decision -> decision.stateAt(wallMillis) == Decision.State.OPEN
-                        && !decision.side(true, catalog.roster()).contains(own)
-                        && !decision.side(false, catalog.roster()).contains(own))
-                .count();
     }
 
     /** The most that any of the member's apps holds of the cap that the member has set for it. */

@@ -20,16 +20,16 @@ class FarBehindTest {
     void aNodeKnowsForAsLongAsItIsSecondsBehind() {
         group.createPartitions(2);
         publishFor(5);
-        assertThat(replica.partitionsFarBehind()).isZero();
+        assertThat(replica.gauges().partitionsFarBehind()).isZero();
 
         group.hosts.forEach(host -> host.reaches =
                 (to, message) -> to != BEHIND || !(message instanceof Proposal || message instanceof HistoryReply));
         publishFor(5);
-        assertThat(replica.partitionsFarBehind()).isEqualTo(1);
+        assertThat(replica.gauges().partitionsFarBehind()).isEqualTo(1);
 
         group.hosts.forEach(host -> host.reaches = (_, _) -> true);
         publishFor(5);
-        assertThat(replica.partitionsFarBehind()).isZero();
+        assertThat(replica.gauges().partitionsFarBehind()).isZero();
     }
 
     private void publishFor(int seconds) {

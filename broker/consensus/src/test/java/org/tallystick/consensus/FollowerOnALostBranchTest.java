@@ -48,7 +48,8 @@ class FollowerOnALostBranchTest {
         decide(new Revoke("member-0", "desk", null));
 
         assertThat(isLogged(GROUP, "desk")).isFalse();
-        assertThat(exchange.nodes(GROUP, ALL)).allMatch(node -> node.replica.partitionsOnALostBranch() == 1);
+        assertThat(exchange.nodes(GROUP, ALL))
+                .allMatch(node -> node.replica.gauges().partitionsOnALostBranch() == 1);
         assertThat(exchange.node(GROUP, 0).replica.status().voters()).isZero();
     }
 
@@ -100,7 +101,7 @@ class FollowerOnALostBranchTest {
         exchange.runFor(SECOND);
 
         assertThat(follower.height(LOG)).isEqualTo(exchange.node(0, 0).height(LOG));
-        assertThat(follower.replica.partitionsOnALostBranch()).isZero();
+        assertThat(follower.replica.gauges().partitionsOnALostBranch()).isZero();
         assertThat(isLogged(GROUP, "another-desk")).isTrue();
     }
 
@@ -116,11 +117,11 @@ class FollowerOnALostBranchTest {
                 List.of(exchange.node(0, 0).log(LOG).get((int) follower.height(LOG))));
         List.of(5, 6, 5).forEach(parent -> follower.hearFromParent(parent, rival));
         exchange.runFor(SECOND);
-        assertThat(follower.replica.partitionsOnALostBranch()).isZero();
+        assertThat(follower.replica.gauges().partitionsOnALostBranch()).isZero();
 
         follower.hearFromParent(4, rival);
         exchange.runFor(SECOND);
-        assertThat(follower.replica.partitionsOnALostBranch()).isOne();
+        assertThat(follower.replica.gauges().partitionsOnALostBranch()).isOne();
     }
 
     @Test

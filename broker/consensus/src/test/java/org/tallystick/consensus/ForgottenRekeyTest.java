@@ -135,7 +135,8 @@ class ForgottenRekeyTest {
         SigningKey retired = exchange.rotate(0, ROTATED);
         List<Integer> running = List.of(ROTATED, LYING_LEADER, 2, WIPED, 6);
         exchange.runUntil(() -> exchange.nodes(0, running).stream()
-                .allMatch(node -> node.replica.epoch() == 1 && node.replica.partitionsAwaitingRekeyCheckpoint() == 0));
+                .allMatch(node ->
+                        node.replica.epoch() == 1 && node.replica.gauges().partitionsAwaitingRekeyCheckpoint() == 0));
         exchange.node(0, 2).submit(acknowledged);
         exchange.runUntil(
                 () -> exchange.nodes(0, running).stream().allMatch(node -> node.timesLogged(acknowledged) > 0));

@@ -40,8 +40,12 @@ class IdsAtTheLongestLifeTest {
         }
 
         assertThat(AHEAD)
-                .allSatisfy(member -> assertThat(
-                                group.hosts.get(member).replica.leaderGauges().periodMicros())
+                .allSatisfy(member -> assertThat(group.hosts
+                                .get(member)
+                                .replica
+                                .gauges()
+                                .leaderGauges()
+                                .periodMicros())
                         .isEqualTo(Timings.LEAST_PERIOD_MICROS));
     }
 }

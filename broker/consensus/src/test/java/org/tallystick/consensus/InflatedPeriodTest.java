@@ -37,7 +37,7 @@ class InflatedPeriodTest {
     }
 
     private long period() {
-        return home.replica.leaderGauges().periodMicros();
+        return home.replica.gauges().leaderGauges().periodMicros();
     }
 
     /** Nobody times or passes on a slice whose ID is about to expire, but a leader that is given one logs it. */
@@ -93,8 +93,8 @@ class InflatedPeriodTest {
                 liar.broadcast(new Relay(group.firstSlices(LIAR, partition, IntStream.of(0), new byte[1]), true));
             }
             long shownAt = group.now;
-            group.runUntil(
-                    () -> group.now - shownAt > home.replica.leaderGauges().allowanceMicros() + 40 * MILLISECOND);
+            group.runUntil(() ->
+                    group.now - shownAt > home.replica.gauges().leaderGauges().allowanceMicros() + 40 * MILLISECOND);
             for (int i = 0; i < handed.size(); i++) {
                 liar.lie(new Statement.AskView(handed.get(i), 2 + i, false));
             }

@@ -82,7 +82,7 @@ class LeaderHealthTest {
     }
 
     private boolean isShunned(int member) {
-        return home.replica.conduct(member).isShunned();
+        return home.replica.gauges().conduct(member).isShunned();
     }
 
     private int ledBy(int member) {

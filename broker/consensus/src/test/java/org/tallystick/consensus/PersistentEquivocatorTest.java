@@ -56,7 +56,7 @@ class PersistentEquivocatorTest {
         group.runFor(1_000 * MILLISECOND);
 
         assertThat(home.cases).isNotEmpty();
-        assertThat(home.replica.conduct(LIAR).isShunned()).isTrue();
+        assertThat(home.replica.gauges().conduct(LIAR).isShunned()).isTrue();
     }
 
     @Test

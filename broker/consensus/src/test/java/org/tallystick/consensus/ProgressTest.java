@@ -335,7 +335,7 @@ class ProgressTest {
         group.runFor(3 * SECOND);
 
         assertThat(partitions).allMatch(partition -> follower.height(partition) == 1);
-        assertThat(follower.replica.conduct(successor).isShunned()).isFalse();
+        assertThat(follower.replica.gauges().conduct(successor).isShunned()).isFalse();
     }
 
     @Test

@@ -68,7 +68,8 @@ class RetiredWitnessTest {
         exchange.rotate(GROUP, ROTATED);
         exchange.runFor(10 * SECOND);
         assertThat(exchange.nodes(GROUP, ALL))
-                .allMatch(node -> node.replica.epoch() == 1 && node.replica.partitionsAwaitingRekeyCheckpoint() == 0);
+                .allMatch(node ->
+                        node.replica.epoch() == 1 && node.replica.gauges().partitionsAwaitingRekeyCheckpoint() == 0);
         List<List<JournalRecord>> backups =
                 exchange.nodes(GROUP, ALL).stream().map(Node::journal).toList();
 

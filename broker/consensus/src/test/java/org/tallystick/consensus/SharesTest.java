@@ -132,10 +132,12 @@ class SharesTest {
         bank.submit(List.of(flood.slice(5, 0, TINY)));
         publish(group.newApp(BANK + 1, "payments"), 1, 0, MEBIBYTE);
         assertThat(bank.refusals).containsExactly(Refusal.OVER_DISK_SHARE);
-        assertThat(witness.replica.sharesInUse().get(BANK).disk().usedBytes()).isGreaterThan(3L * Limits.MIB);
+        assertThat(witness.replica.gauges().sharesInUse().get(BANK).disk().usedBytes())
+                .isGreaterThan(3L * Limits.MIB);
 
         group.enact(new SetRetention("topic", Retention.SHORTEST));
-        group.runUntil(() -> bank.replica.sharesInUse().get(BANK).disk().usedBytes() == 0);
+        group.runUntil(
+                () -> bank.replica.gauges().sharesInUse().get(BANK).disk().usedBytes() == 0);
         publish(flood, 5, 0, TINY);
         assertThat(witness.replica.status().leaderChanges()).isZero();
     }
@@ -197,11 +199,12 @@ class SharesTest {
         assertThat(mebibytesTakenFrom("debug", 1)).isEqualTo(4);
         assertThat(mebibytesTakenFrom("debug", 2)).isZero();
         assertThat(mebibytesTakenFrom("payments", 1)).isEqualTo(9);
-        assertThat(witness.replica.sharesInUse().get(BANK).fullestAppPercent()).isEqualTo(100);
+        assertThat(witness.replica.gauges().sharesInUse().get(BANK).fullestAppPercent())
+                .isEqualTo(100);
         publish(group.newApp(BANK + 1, "debug"), 1, 0, TINY);
 
         group.enact(new SetRetention("topic", Retention.SHORTEST));
-        group.runUntil(() -> bank.replica.sharesInUse().get(BANK).fullestAppPercent() == 0);
+        group.runUntil(() -> bank.replica.gauges().sharesInUse().get(BANK).fullestAppPercent() == 0);
         publish(group.newApp(BANK, "debug"), 5, 0, TINY);
         assertThat(witness.replica.status().leaderChanges()).isZero();
     }
@@ -216,7 +219,8 @@ class SharesTest {
             publish(debug, partition, 0, List.of(new byte[Limits.MIB / 20]));
         }
 
-        assertThat(bank.replica.sharesInUse().get(BANK).fullestAppPercent()).isBetween(40L, 60L);
+        assertThat(bank.replica.gauges().sharesInUse().get(BANK).fullestAppPercent())
+                .isBetween(40L, 60L);
     }
 
     @Test

@@ -106,7 +106,7 @@ class SignedRecoveryTest {
         List.of(1, 2, 3).forEach(member -> exchange.start(1, member, List.of()));
         exchange.runFor(SECOND);
 
-        assertThat(exchange.node(1, REBUILT).replica.recoverySigners()).isEqualTo(3);
+        assertThat(exchange.node(1, REBUILT).replica.gauges().recoverySigners()).isEqualTo(3);
     }
 
     @Test
@@ -148,7 +148,8 @@ class SignedRecoveryTest {
         exchange.runFor(5 * SECOND);
         for (int member = 0; member < MEMBERS; member++) {
             exchange.start(1, member, exchange.node(1, member).journal());
-            assertThat(exchange.node(1, member).replica.recoverySigners()).isEqualTo(5);
+            assertThat(exchange.node(1, member).replica.gauges().recoverySigners())
+                    .isEqualTo(5);
         }
     }
 }

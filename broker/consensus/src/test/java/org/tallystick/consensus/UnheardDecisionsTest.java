@@ -124,7 +124,8 @@ class UnheardDecisionsTest {
         MissedDecisionsTest.decide(exchange, new Revoke("member-0", "desk", null));
         exchange.runUntil(() -> !checkpoints().getLast().removal().rows().isEmpty());
         exchange.rotate(group, 6);
-        exchange.runUntil(() -> node().replica.epoch() == 1 && node().replica.partitionsAwaitingRekeyCheckpoint() == 0);
+        exchange.runUntil(
+                () -> node().replica.epoch() == 1 && node().replica.gauges().partitionsAwaitingRekeyCheckpoint() == 0);
 
         assertThat(isTrimmed()).isFalse();
     }

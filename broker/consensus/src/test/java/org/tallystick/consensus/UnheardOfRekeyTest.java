@@ -196,7 +196,8 @@ class UnheardOfRekeyTest {
         SigningKey retired = exchange.rotate(0, ROTATED);
         List<Integer> running = List.of(ROTATED, LYING_LEADER, 2, 3, 6);
         exchange.runUntil(() -> exchange.nodes(0, running).stream()
-                .allMatch(node -> node.replica.epoch() == 1 && node.replica.partitionsAwaitingRekeyCheckpoint() == 0));
+                .allMatch(node ->
+                        node.replica.epoch() == 1 && node.replica.gauges().partitionsAwaitingRekeyCheckpoint() == 0));
         Submission acknowledged = message("acknowledged", 0);
         node(2).submit(acknowledged);
         exchange.runUntil(

@@ -72,7 +72,7 @@ final class RosterStore {
                 .register(meters);
         inbox.poll(timer, Duration.of(NodeDurations.UPKEEP_MICROS, ChronoUnit.MICROS), replica -> {
             if (latest.get().epoch() > 0) {
-                count = new Count(replica.epoch(), replica.partitionsAwaitingRekeyCheckpoint());
+                count = new Count(replica.epoch(), replica.gauges().partitionsAwaitingRekeyCheckpoint());
             }
         });
     }

@@ -40,7 +40,7 @@ final class LeaderCache {
         }
         var asked = new CompletableFuture<Boolean>();
         inbox.add(replica -> {
-            latest = replica.leadership();
+            latest = replica.gauges().leadership();
             asked.complete(true);
         });
         question = asked;

@@ -222,17 +222,17 @@ public final class HealthSampler {
     private void look(Replica replica) {
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
-        recoverySigners = replica.recoverySigners();
+        recoverySigners = replica.gauges().recoverySigners();
         enactedRecovery = replica.enactedRecovery();
         keep(new Sample(
                 System.nanoTime(),
                 replica.status(),
                 conduct,
-                replica.leaderGauges(),
+                replica.gauges().leaderGauges(),
                 replica.awaitedRecovery(),
-                replica.unloggedRecovery(),
-                replica.partitionsFarBehind(),
-                replica.partitionsOnALostBranch()));
+                replica.gauges().unloggedRecovery(),
+                replica.gauges().partitionsFarBehind(),
+                replica.gauges().partitionsOnALostBranch()));
     }
 
     void keep(Sample sample) {

@@ -35,8 +35,8 @@ public final class RebuildProgress {
     /** @param status one that is at hand, because making one takes the replica's thread through every partition */
     public void start(Worker timer, Supplier<ReplicaStatus> status) {
         inbox.poll(timer, Duration.ofSeconds(1), replica -> {
-            batchesBehind = replica.batchesBehind();
-            bytesFetched = replica.bytesFetched();
+            batchesBehind = replica.gauges().batchesBehind();
+            bytesFetched = replica.gauges().bytesFetched();
             look(status.get());
         });
     }

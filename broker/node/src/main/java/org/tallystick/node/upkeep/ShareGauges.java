@@ -75,8 +75,14 @@ public final class ShareGauges {
     }
 
     public void start(Worker timer) {
-        inbox.poll(timer, Duration.ofSeconds(1), replica -> shares = replica.sharesInUse());
-        inbox.poll(timer, Duration.ofSeconds(5), replica -> proposalsAwaitingVote = replica.proposalsAwaitingVote());
+        inbox.poll(
+                timer,
+                Duration.ofSeconds(1),
+                replica -> shares = replica.gauges().sharesInUse());
+        inbox.poll(
+                timer,
+                Duration.ofSeconds(5),
+                replica -> proposalsAwaitingVote = replica.gauges().proposalsAwaitingVote());
         var count = new PublisherIdsInUse.Count(seat.size(), counted -> {
             ids = counted;
             warnIfTooLarge();
@@ -84,7 +90,7 @@ public final class ShareGauges {
         inbox.poll(
                 timer,
                 Duration.ofSeconds(5).dividedBy(PublisherIdsInUse.Count.MOST_STEPS),
-                replica -> replica.countPublisherIds(count));
+                replica -> replica.gauges().countPublisherIds(count));
     }
 
     private void warnIfTooLarge() {

@@ -28,6 +28,6 @@ public final class VersionGauges {
         inbox.poll(
                 timer,
                 Duration.of(NodeDurations.UPKEEP_MICROS, ChronoUnit.MICROS),
-                replica -> level = replica.formatLevel());
+                replica -> level = replica.gauges().formatLevel());
     }
 }

@@ -212,7 +212,7 @@ public final class SimulatedMachine {
     public boolean hasASignatureToSpare() {
         return process == null
                 || process.replica().enactedRecovery() == 0
-                || process.replica().recoverySigners() > seat.maxFaulty() + 1;
+                || process.replica().gauges().recoverySigners() > seat.maxFaulty() + 1;
     }
 
     public void setOnStart(Runnable onStart) {
@@ -242,7 +242,7 @@ public final class SimulatedMachine {
     public boolean hasRekeyed(int epoch) {
         return process != null
                 && process.replica().epoch() == epoch
-                && process.replica().partitionsAwaitingRekeyCheckpoint() == 0;
+                && process.replica().gauges().partitionsAwaitingRekeyCheckpoint() == 0;
     }
 
     /** A message from this machine failed to decode, or failed inspection. */
@@ -330,7 +330,7 @@ public final class SimulatedMachine {
 
     /** How often its node has held that member to have proposed two batches for one place. */
     public long equivocationsOf(int member) {
-        return process == null ? 0 : process.replica().conduct(member).equivocations();
+        return process == null ? 0 : process.replica().gauges().conduct(member).equivocations();
     }
 
     /** What its replica and its serving of clients keep on the heap. */

@@ -1,0 +1,146 @@
+package org.tallystick.consensus;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.catchup.CatchUp;
+import org.tallystick.consensus.catchup.LostGovernance;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.Lag;
+import org.tallystick.consensus.health.Lateness;
+import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.MemberConduct;
+import org.tallystick.consensus.health.Peers;
+import org.tallystick.consensus.health.PreferredLeaders;
+import org.tallystick.consensus.health.Strain;
+import org.tallystick.consensus.intake.RequestTimers;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Decision;
+
+/** What operators are shown of a replica. It only reads, and nothing that the replica does depends on it. Use it on the replica's thread. */
+public final class ReplicaGauges {
+    private final Environment env;
+    private final Core core;
+    private final Partitions partitions;
+    private final Strain strain;
+    private final Lateness lateness;
+    private final LeaderTimeout timeout;
+    private final Peers peers;
+    private final Lag lag;
+    private final PreferredLeaders preferredLeaders;
+    private final RequestTimers requestTimers;
+    private final CatchUp catchUp;
+    private final LostGovernance lostGovernance;
+
+    ReplicaGauges(
+            Environment env,
+            Core core,
+            Partitions partitions,
+            Strain strain,
+            Lateness lateness,
+            LeaderTimeout timeout,
+            Peers peers,
+            Lag lag,
+            PreferredLeaders preferredLeaders,
+            RequestTimers requestTimers,
+            CatchUp catchUp,
+            LostGovernance lostGovernance) {
+        this.env = env;
+        this.core = core;
+        this.partitions = partitions;
+        this.strain = strain;
+        this.lateness = lateness;
+        this.timeout = timeout;
+        this.peers = peers;
+        this.lag = lag;
+        this.preferredLeaders = preferredLeaders;
+        this.requestTimers = requestTimers;
+        this.catchUp = catchUp;
+        this.lostGovernance = lostGovernance;
+    }
+
+    /** How many authority keys in use have signed its last recovery, or 0 if it can prove none. */
+    public int recoverySigners() {
+        return core.recoverySigners();
+    }
+
+    /** The number of its last recovery if the governance log does not list that, or 0. */
+    public int unloggedRecovery() {
+        int number = core.recovery().enacted().number();
+        boolean isLogged = partitions.catalog().recoveries().all().stream()
+                .map(ApprovedRecovery::plan)
+                .anyMatch(plan -> plan.group() == env.seat().groupId() && plan.number() == number);
+        return isLogged ? 0 : number;
+    }
+
+    /** By member. */
+    public List<SharesInUse> sharesInUse() {
+        return IntStream.range(0, env.seat().size())
+                .mapToObj(member -> SharesInUse.of(member, core, env.wallMillis()))
+                .toList();
+    }
+
+    /** How many open proposals this node's member has yet to vote on. */
+    public long proposalsAwaitingVote() {
+        Catalog catalog = partitions.catalog();
+        String own = catalog.roster().memberName(env.self());
+        return catalog.decisions().all().stream()
+                .filter(decision -> decision.stateAt(env.wallMillis()) == Decision.State.OPEN
+                        && !decision.side(true, catalog.roster()).contains(own)
+                        && !decision.side(false, catalog.roster()).contains(own))
+                .count();
+    }
+
+    /** Looks at a few more partitions. */
+    public void countPublisherIds(PublisherIdsInUse.Count count) {
+        count.goOn(partitions.all());
+    }
+
+    public Leadership leadership() {
+        return Leadership.of(partitions.all(), requestTimers::awaitsLeader);
+    }
+
+    public LeaderGauges leaderGauges() {
+        return new LeaderGauges(
+                timeout.periodMicros(), lateness.allowanceMicros(), strain.micros(), preferredLeaders.borrowed());
+    }
+
+    public MemberConduct conduct(int member) {
+        return peers.conduct(member);
+    }
+
+    /** The exchange's format level, by the governance log that this replica has. */
+    public int formatLevel() {
+        return core.partitions().catalog().level();
+    }
+
+    /** While there are any, the last change of this group's keys is not complete here. */
+    public int partitionsAwaitingRekeyCheckpoint() {
+        return core.checkpoints().partitionsAwaitingRekey();
+    }
+
+    /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
+    public long batchesBehind() {
+        return lag.batchesBehind();
+    }
+
+    /** In how many partitions it is seconds behind an honest peer, so that no quorum could count on it there. */
+    public int partitionsFarBehind() {
+        return lag.partitionsFarBehind();
+    }
+
+    /** In how many partitions it holds batches that a recovery gave up, its copy of the governance log included. Only an empty folder mends that. */
+    public long partitionsOnALostBranch() {
+        return partitions.all().stream()
+                        .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
+                        .count()
+                + (lostGovernance.isShown() ? 1 : 0);
+    }
+
+    /** The size of the ranges that it has taken from peers in catching up, since this start. */
+    public long bytesFetched() {
+        return catchUp.bytesFetched();
+    }
+}
