@@ -55,6 +55,6 @@ start. For a node that is about 0.3 s, and to spare it we would have to know eac
 compressed pointers and the JVM refused the cache in silence. Capping the heap would have changed the node's shares. So a machine of 53 GiB
 or more makes a second cache, which doubles the time and the size.
 
-**Tests use it, and the benchmark does not yet.** `./check --full` makes it after the build, and an acceptance test hands it on to the nodes that
+**Tests use it.** `./check --full` makes it after the build, and an acceptance test hands it on to the nodes that
 it starts. `ExactlyOnceTest` took 61 s of processor time, where it had taken 82 with neither the cache nor the changes in
 [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md).
