@@ -2,6 +2,7 @@ package org.tallystick.cold;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,11 @@ final class SegmentUploader {
     private boolean isAtTheEnd;
 
     private long listAgainAtMillis;
+    private long lookedAtMillis;
     private @Nullable Waiting waiting;
+
+    /** The log's total when its last batch had been uploaded. Without it, what waits has to be read to be measured. */
+    private OptionalLong totalBytesUploaded = OptionalLong.empty();
 
     SegmentUploader(int partition, ColdParts parts) {
         this.partition = partition;
@@ -80,15 +85,20 @@ final class SegmentUploader {
             point.compareAndSet(null, taken);
         } else {
             dueSinceMillis = NOT_DUE;
+            lookedAtMillis = now.millis();
             return false;
         }
+        lookedAtMillis = now.millis();
         return true;
     }
 
     /** A segment whose time has come waits a little longer for a checkpoint, so that the resume point lies near its end. */
     private boolean isDue(LogSize size, ColdMoment now) {
         if (waiting == null) {
-            return true;
+            if (totalBytesUploaded.isEmpty()) {
+                return true;
+            }
+            waiting = new Waiting(lookedAtMillis, totalBytesUploaded.getAsLong());
         }
         ColdSettings settings = parts.settings();
         long bytes = size.totalBytes() - waiting.totalBytesBefore;
@@ -115,10 +125,13 @@ final class SegmentUploader {
                 && waiting == null
                 && !hasResumePoint
                 && draft.weightBytes() < parts.settings().segmentBytes()) {
-            waiting = new Waiting(now.at(draft.firstMillis()), size.totalBytes() - draft.weightBytes());
+            waiting = new Waiting(now.at(draft.firstMillis()), size.totalBytes() - draft.batchBytes());
             return;
         }
         upload(cut);
+        if (cut.lastHeight() >= size.height()) {
+            totalBytesUploaded = OptionalLong.of(size.totalBytes());
+        }
         if (!hasResumePoint) {
             askForResumePoint();
         }
@@ -160,6 +173,7 @@ final class SegmentUploader {
 
     private void goOnAfter(long height) {
         uploadedHeight = height;
+        totalBytesUploaded = OptionalLong.empty();
         waiting = null;
     }
 

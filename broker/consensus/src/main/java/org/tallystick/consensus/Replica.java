@@ -193,7 +193,7 @@ public final class Replica {
         waves = new Waves(clock, seat.member(), sendInterval::micros);
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
-        flushes = new FlushTimer(clock, core, disk, strain, waves);
+        flushes = new FlushTimer(env, core, disk, strain, waves);
         var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
@@ -368,10 +368,8 @@ public final class Replica {
             case NewViews starts -> {
                 for (int i = 0; i < starts.views().size(); i++) {
                     NewView start = starts.views().get(i);
-                    int keysThrough = inspected.keysThrough(i);
-                    int recentKeysThrough = inspected.recentKeysThrough(i);
-                    partitions.ifHosted(
-                            start.partition(), in -> core.onNewView(in, start, keysThrough, recentKeysThrough));
+                    NewView.KeysThrough keys = inspected.keysThrough(i);
+                    partitions.ifHosted(start.partition(), in -> core.onNewView(in, start, keys));
                 }
             }
             case ViewQuery query -> partitions.ifHosted(query.partition(), in -> locks.onViewQuery(sender, in));
@@ -380,7 +378,7 @@ public final class Replica {
             case LockChain chain ->
                 partitions.ifHosted(
                         chain.proof().leaf().partition(),
-                        in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
+                        in -> locks.onLockChain(sender, in, chain, inspected.lockKeysThrough()));
             case LaneProbe probe -> lanes.onProbe(sender, probe);
             // The node answers these itself.
             case StandingQuery _, StandingReply _, Introduction _ -> {}

@@ -178,8 +178,6 @@ public final class NodeAssembly {
         scrubber.start();
         if (cold != null) {
             cold.start(platform, () -> !isCurrent, meters);
-        } else {
-            ColdWork.showNoTrouble(meters);
         }
     }
 
@@ -341,6 +339,11 @@ public final class NodeAssembly {
         public void flush(Flush flush) {
             flusher.flush(flush);
             tracer.onFlush(flush);
+        }
+
+        @Override
+        public void writeAhead(List<JournalRecord> records) {
+            flusher.writeAhead(records);
         }
 
         @Override

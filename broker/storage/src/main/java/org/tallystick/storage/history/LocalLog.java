@@ -41,6 +41,16 @@ public final class LocalLog implements TrimState {
         return storeState.partitions();
     }
 
+    /** It never falls. */
+    public int partitionCount() {
+        return storeState.partitionCount();
+    }
+
+    /** The time of the last batch that is trimmed. */
+    public long startMillis(int partition) {
+        return storeState.bounds(partition).start().timeMillis();
+    }
+
     public LogSize size(int partition) {
         return storeState.size(partition);
     }
@@ -73,7 +83,12 @@ public final class LocalLog implements TrimState {
         return blocks.nextOnDisk(partition, afterHeight);
     }
 
-    /** The same, among those that are not released. */
+    /** Whether a height that has just been read came from cold history. */
+    public boolean wasReadFromCold(int partition, long height) {
+        return blocks.isKnownToBeCold(partition, height);
+    }
+
+    /** Like {@link #nextOnDisk}, among those that are not released. */
     public long nextUnreleased(int partition, long afterHeight) {
         HeightSet safe = releasedIn(partition);
         long next = nextOnDisk(partition, afterHeight);
