@@ -21,7 +21,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-joint-view-change-under-attack](the-joint-view-change-under-attack.md) | With changes of keys and recoveries in the model, starts from the head hold, and one gap in the older way is closed. | Holds |
 | [a-warm-failover](a-warm-failover.md) | A node renews the views of some new partitions once, so that its first failover runs compiled. | Holds |
 | [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) | A member that leaves the votes unanswered is missed, and given up once a quorum misses it. | Holds |
-| [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Amended by [waves-in-step](waves-in-step.md) |
+| [waves](waves.md) | Leaders propose in waves, routine checkpoints go together, and envelopes that no quorum needs go unchecked. A first try at waves lost. | Amended by [waves-in-step](waves-in-step.md) and [the-fixed-cost-of-a-wave](the-fixed-cost-of-a-wave.md) |
+| [the-fixed-cost-of-a-wave](the-fixed-cost-of-a-wave.md) | COMMITs count on the link's word, and small messages leave with others. The protocol's CPU was not halved. | Holds |
+| [delivering-on-commits](delivering-on-commits.md) | Delivering one round earlier gains a fifth between sites, but weakens P2 across a change of keys. | Holds, and kept as a patch |
 | [waves-in-step](waves-in-step.md) | Where a wave's time goes. A phase lock keeps relays from missing their wave, and batches are written before their sync. Waiting for relays lost. | Holds |
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |

@@ -46,6 +46,7 @@ import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.OwedDecisions;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.Peer;
+import org.tallystick.consensus.health.PeerGauges;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.health.PreferredLeaders;
@@ -128,6 +129,7 @@ public final class Replica {
     private final Peers peers;
     private final Heartbeats heartbeats;
     private final Lag lag;
+    private final PeerGauges peerGauges;
     private final LaneQueues lanes;
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
@@ -205,6 +207,7 @@ public final class Replica {
         heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk, lostGovernance::isShown);
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
+        peerGauges = new PeerGauges(env, heights, peers);
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
@@ -667,22 +670,11 @@ public final class Replica {
 
     public ReplicaGauges gauges() {
         return new ReplicaGauges(
-                env,
-                core,
-                partitions,
-                strain,
-                lateness,
-                timeout,
-                peers,
-                lag,
-                preferredLeaders,
-                requestTimers,
-                catchUp,
-                lostGovernance);
+                core, strain, lateness, timeout, peerGauges, preferredLeaders, requestTimers, catchUp, lostGovernance);
     }
 
     public ReplicaStatus status() {
-        return ReplicaStatus.of(core, peers, heartbeats, requests, requestTimers, leaderChanges, certifiedBatches);
+        return ReplicaStatus.of(core, peerGauges, heartbeats, requests, requestTimers, leaderChanges, certifiedBatches);
     }
 
     /** That of the latest roster that it has proof of. */

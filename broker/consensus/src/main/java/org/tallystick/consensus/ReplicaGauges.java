@@ -7,10 +7,10 @@ import org.tallystick.consensus.catchup.LostGovernance;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Environment;
-import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.MemberConduct;
+import org.tallystick.consensus.health.PeerGauges;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PreferredLeaders;
 import org.tallystick.consensus.health.Strain;
@@ -28,33 +28,30 @@ public final class ReplicaGauges {
     private final Lateness lateness;
     private final LeaderTimeout timeout;
     private final Peers peers;
-    private final Lag lag;
+    private final PeerGauges peerGauges;
     private final PreferredLeaders preferredLeaders;
     private final RequestTimers requestTimers;
     private final CatchUp catchUp;
     private final LostGovernance lostGovernance;
 
     ReplicaGauges(
-            Environment env,
             Core core,
-            Partitions partitions,
             Strain strain,
             Lateness lateness,
             LeaderTimeout timeout,
-            Peers peers,
-            Lag lag,
+            PeerGauges peerGauges,
             PreferredLeaders preferredLeaders,
             RequestTimers requestTimers,
             CatchUp catchUp,
             LostGovernance lostGovernance) {
-        this.env = env;
+        this.env = peerGauges.env();
         this.core = core;
-        this.partitions = partitions;
+        this.partitions = core.partitions();
         this.strain = strain;
         this.lateness = lateness;
         this.timeout = timeout;
-        this.peers = peers;
-        this.lag = lag;
+        this.peers = peerGauges.peers();
+        this.peerGauges = peerGauges;
         this.preferredLeaders = preferredLeaders;
         this.requestTimers = requestTimers;
         this.catchUp = catchUp;
@@ -123,12 +120,12 @@ public final class ReplicaGauges {
 
     /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
     public long batchesBehind() {
-        return lag.batchesBehind();
+        return peerGauges.batchesBehind();
     }
 
     /** In how many partitions it is seconds behind an honest peer, so that no quorum could count on it there. */
     public int partitionsFarBehind() {
-        return lag.partitionsFarBehind();
+        return peerGauges.partitionsFarBehind();
     }
 
     /** In how many partitions it holds batches that a recovery gave up, its copy of the governance log included. Only an empty folder mends that. */

@@ -8,6 +8,7 @@ import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.health.Heartbeats;
+import org.tallystick.consensus.health.PeerGauges;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.intake.RequestTimers;
 import org.tallystick.consensus.intake.Requests;
@@ -40,12 +41,13 @@ public record ReplicaStatus(
 
     static ReplicaStatus of(
             Core core,
-            Peers peers,
+            PeerGauges gauges,
             Heartbeats heartbeats,
             Requests requests,
             RequestTimers timers,
             long leaderChanges,
             long certifiedBatches) {
+        Peers peers = gauges.peers();
         Partitions partitions = core.partitions();
         long spreadHeight = partitions.spreadHeight();
         int abstaining = 0;
@@ -66,7 +68,7 @@ public record ReplicaStatus(
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
                 Arrays.stream(led).boxed().toList(),
-                heartbeats.voters(),
+                gauges.voters(heartbeats.hasRoom()),
                 requests.longestWaitMicros() / 1000);
     }
 

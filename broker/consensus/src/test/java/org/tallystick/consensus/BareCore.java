@@ -68,7 +68,8 @@ public final class BareCore implements Clock {
                 witnessed,
                 governance.subList(0, hasTopic ? 2 : 0),
                 List.of(),
-                JournalRecord.RecoveryStatus.NONE);
+                JournalRecord.RecoveryStatus.NONE,
+                JournalRecord.Starts.NONE);
         core = new Core(
                 env,
                 env.tuning().clockToleranceMillis(),

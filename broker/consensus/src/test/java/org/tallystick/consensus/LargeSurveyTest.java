@@ -71,7 +71,9 @@ class LargeSurveyTest {
         var status = new JournalRecord.RecoveryStatus(2, 0, recovery);
         group.hosts.get(3).isUp = false;
         for (int member = 0; member < 3; member++) {
-            group.restartFrom(member, new RecoveredState(0, false, List.of(), List.of(), List.of(), status));
+            group.restartFrom(
+                    member,
+                    new RecoveredState(0, false, List.of(), List.of(), List.of(), status, JournalRecord.Starts.NONE));
         }
         group.hosts.getFirst().reaches = (to, message) -> {
             if (to != 1 || message.lane() != Lane.VOTES) {

@@ -65,6 +65,7 @@ class LostBatchesTest {
     private RecoveredState afterARecoveryThatKeptNothing(List<RecoveredPartition> partitions) {
         long counter = Statement.Progress.counterAt(0, group.wallMillis() + 1);
         var status = new JournalRecord.RecoveryStatus(1, counter, new RecoveryBases(1, List.of()));
-        return new RecoveredState(counter, false, List.of(), List.of(), partitions, status);
+        return new RecoveredState(
+                counter, false, List.of(), List.of(), partitions, status, JournalRecord.Starts.settledUpTo(counter));
     }
 }

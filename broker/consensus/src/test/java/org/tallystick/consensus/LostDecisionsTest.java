@@ -99,7 +99,8 @@ class LostDecisionsTest {
                 List.of(),
                 batchesOf(LOG),
                 List.of(stored(LOG), stored(PARTITION)),
-                JournalRecord.RecoveryStatus.NONE);
+                JournalRecord.RecoveryStatus.NONE,
+                JournalRecord.Starts.settledUpTo(1));
         int member = SURVIVORS.getFirst();
         var stopped = new StoppedReplica(new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory());
         var planner = new RecoveryPlanner(group.roster, 0, 1);
@@ -128,7 +129,8 @@ class LostDecisionsTest {
                 List.of(),
                 batchesOf(LOG),
                 List.of(stored(LOG), stored(PARTITION), stored(intact)),
-                JournalRecord.RecoveryStatus.NONE);
+                JournalRecord.RecoveryStatus.NONE,
+                JournalRecord.Starts.settledUpTo(1));
         int member = SURVIVORS.getFirst();
         var stopped = new StoppedReplica(new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory());
         RecoveryPlanner planner = plannerWith(Map.of());
@@ -250,12 +252,29 @@ class LostDecisionsTest {
             if (SURVIVORS.contains(member)) {
                 List<RecoveredPartition> stored = List.of(stored(LOG), stored(PARTITION));
                 group.restartFrom(
-                        member, new RecoveredState(counter, false, List.of(), batchesOf(LOG), stored, status));
+                        member,
+                        new RecoveredState(
+                                counter,
+                                false,
+                                List.of(),
+                                batchesOf(LOG),
+                                stored,
+                                status,
+                                JournalRecord.Starts.settledUpTo(counter)));
                 for (int partition : List.of(LOG, PARTITION)) {
                     group.hosts.get(member).log.put(partition, new ArrayList<>(logOf(partition)));
                 }
             } else if (!LIARS.contains(member)) {
-                group.restartFrom(member, new RecoveredState(counter, false, List.of(), List.of(), List.of(), status));
+                group.restartFrom(
+                        member,
+                        new RecoveredState(
+                                counter,
+                                false,
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                status,
+                                JournalRecord.Starts.settledUpTo(counter)));
             }
         }
     }

@@ -482,7 +482,16 @@ class LostTopicTest {
         for (int member = 0; member < group.hosts.size(); member++) {
             List<RecoveredPartition> stored =
                     kept.isEmpty() && lock == null ? List.of() : List.of(stored(kept, batches, lock));
-            group.restartFrom(member, new RecoveredState(counter, false, List.of(), batches, stored, status));
+            group.restartFrom(
+                    member,
+                    new RecoveredState(
+                            counter,
+                            false,
+                            List.of(),
+                            batches,
+                            stored,
+                            status,
+                            JournalRecord.Starts.settledUpTo(counter)));
             if (!kept.isEmpty()) {
                 group.hosts.get(member).log.put(LOG, new ArrayList<>(kept));
             }

@@ -360,7 +360,8 @@ final class MemoryGroup {
                         List.of(),
                         batches,
                         List.of(governance, voted),
-                        JournalRecord.RecoveryStatus.NONE));
+                        JournalRecord.RecoveryStatus.NONE,
+                        JournalRecord.Starts.settledUpTo(counter)));
     }
 
     void runFor(long micros) {

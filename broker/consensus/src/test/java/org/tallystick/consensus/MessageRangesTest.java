@@ -48,7 +48,7 @@ class MessageRangesTest {
                 "view asked for", n -> signed(List.of(new Statement.AskView(1, n, true))),
                 "reported view", n -> signed(List.of(new Statement.ViewChange(n, leaf, List.of()))),
                 "lock", n -> signed(List.of(new Statement.ViewChange(1, new Leaf(1, 0, n, hash), List.of()))),
-                "counter", n -> signed(List.of(new Statement.Progress(n, 0))),
+                "counter", n -> signed(List.of(new Statement.Progress(n, 0, 0))),
                 "new view", n -> new NewViews(List.of(new NewView(n, leaf, null, List.of()))),
                 "heartbeat",
                         n -> new Heartbeat(0, n, true, true, null, new Heartbeat.Opinion(0, false, n, 0, 0), List.of()),
@@ -68,7 +68,7 @@ class MessageRangesTest {
         assertLongest(Rejoin.MAX_PARTITIONS, n -> new Rejoin(0, nCopies(n, 1)));
         assertLongest(Relay.MAX_SUBMISSIONS, n -> new Relay(nCopies(n, slice)));
         assertLongest(NewViews.MAX_VIEWS, n -> new NewViews(nCopies(n, new NewView(1, leaf, null, List.of()))));
-        assertLongest(Envelope.MAX_STATEMENTS, n -> signed(nCopies(n, new Statement.Progress(0, 0))));
+        assertLongest(Envelope.MAX_STATEMENTS, n -> signed(nCopies(n, new Statement.Progress(0, 0, 0))));
     }
 
     private static void assertLongest(int count, IntFunction<PeerMessage> make) {

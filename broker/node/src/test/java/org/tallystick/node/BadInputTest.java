@@ -223,7 +223,7 @@ class BadInputTest {
     }
 
     private Envelope envelope(int signer, SigningKey key) {
-        return Envelope.sign(exchange.roster(), 0, signer, key, List.of(new Statement.Progress(1, 1)));
+        return Envelope.sign(exchange.roster(), 0, signer, key, List.of(new Statement.Progress(1, 1, 0)));
     }
 
     private Reason refusal(LocalIdentity self, Address address, int lane) {

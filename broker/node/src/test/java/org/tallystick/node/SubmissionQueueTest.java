@@ -20,7 +20,8 @@ class SubmissionQueueTest {
     void aVoteGetsThroughToAReplicaThatIsBehindWithOtherTraffic(@TempDir Path folder) {
         ExchangeFolder files = Founding.onLoopback(folder, 4);
         NodeConfig config = NodeConfig.read(files.configFile(0));
-        var inspector = new Inspector(config.seat(), config.keys().agreement(), new SignatureCache(16), () -> 0);
+        var inspector = new Inspector(
+                config.seat(), config.seat()::roster, config.keys().agreement(), new SignatureCache(16), () -> 0);
         var bulk = (AuthenticSlice) inspector.inspect(new TestApp(files).slice(1, 0, new byte[Limits.MIB]), false);
         var vote = (AuthenticSlice) inspector.inspect(
                 new TestApp(files, 0, Courier.NAME).slice(Catalog.GOVERNANCE_PARTITION, 0, "vote"), false);

@@ -168,8 +168,14 @@ final class FakeNode implements ServingHost, ShardThread {
                 .map(head -> new RecoveredPartition(
                         head.partition(), 0, 0, head, new SequenceTable(List.of()), List.of(), null, null, null, null))
                 .toList();
-        var recovered =
-                new RecoveredState(0, false, List.of(), governance, partitions, JournalRecord.RecoveryStatus.NONE);
+        var recovered = new RecoveredState(
+                0,
+                false,
+                List.of(),
+                governance,
+                partitions,
+                JournalRecord.RecoveryStatus.NONE,
+                JournalRecord.Starts.NONE);
         serving = new Serving(seat, recovered, inspector, history, this, List.of(this));
     }
 

@@ -98,7 +98,7 @@ final class JournalScript {
             case 2 -> new JournalRecord.View(partition, random.nextInt(3), random.nextInt(9));
             case 3 -> {
                 var progress = new Signed<>(
-                        new Statement.Progress(random.nextInt(99), random.nextLong()),
+                        new Statement.Progress(random.nextInt(99), random.nextLong(), 0),
                         SampleRecords.statementProof(random.nextInt(4), random));
                 yield progress.statement().counter() % 3 == 0
                         ? new JournalRecord.WitnessedUnchecked(progress)

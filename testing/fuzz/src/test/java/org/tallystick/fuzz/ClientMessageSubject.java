@@ -38,6 +38,7 @@ final class ClientMessageSubject implements Subject {
     private final Verifier verifier = new Verifier(roster, signatures);
     private final Inspector inspector = new Inspector(
             new Seat(roster, 0, 0),
+            new Seat(roster, 0, 0)::roster,
             Recording.FOUNDERS.nodeKeys(0).agreement(),
             signatures,
             () -> System.nanoTime() / 1000);

@@ -63,7 +63,8 @@ final class MemoryFolder implements Disk, KeyValueStore {
                 new JournalRecord.Proven(quorum, first),
                 new JournalRecord.View(1, 2, 3),
                 new JournalRecord.Witnessed(new Signed<>(
-                        new Statement.Progress(1, 2), proof.votes().getFirst().statementProof())),
+                        new Statement.Progress(1, 2, 0),
+                        proof.votes().getFirst().statementProof())),
                 new JournalRecord.Amnesia(false)));
         for (CertifiedRange range : Recording.HONEST.ranges()) {
             var records = new ArrayList<JournalRecord>();

@@ -22,6 +22,7 @@ import org.tallystick.ledger.roster.Seat;
 final class PeerMessageSubject implements Subject {
     private final Inspector inspector = new Inspector(
             new Seat(Recording.FOUNDERS.roster(), 0, 0),
+            new Seat(Recording.FOUNDERS.roster(), 0, 0)::roster,
             Recording.FOUNDERS.nodeKeys(0).agreement(),
             new SignatureCache(4096),
             () -> System.nanoTime() / 1000);

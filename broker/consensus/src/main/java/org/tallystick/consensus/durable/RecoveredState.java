@@ -20,26 +20,8 @@ public record RecoveredState(
         List<RecoveredPartition> partitions,
         JournalRecord.RecoveryStatus recovery,
         JournalRecord.Starts starts) {
-    public static final RecoveredState EMPTY =
-            new RecoveredState(0, false, List.of(), List.of(), List.of(), JournalRecord.RecoveryStatus.NONE);
-
-    /** A disk against which only a higher counter can be held. */
-    public RecoveredState(
-            long counter,
-            boolean hasAmnesia,
-            List<Signed<Statement.Progress>> witnessed,
-            List<Batch> governance,
-            List<RecoveredPartition> partitions,
-            JournalRecord.RecoveryStatus recovery) {
-        this(
-                counter,
-                hasAmnesia,
-                witnessed,
-                governance,
-                partitions,
-                recovery,
-                JournalRecord.Starts.settledUpTo(counter));
-    }
+    public static final RecoveredState EMPTY = new RecoveredState(
+            0, false, List.of(), List.of(), List.of(), JournalRecord.RecoveryStatus.NONE, JournalRecord.Starts.NONE);
 
     /**
      * The same disk, once it is known to be an old one. A later copy of it may have enacted the recovery for which it has reported,

@@ -1,10 +1,8 @@
 package org.tallystick.consensus.health;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.DiskSpace;
@@ -138,29 +136,8 @@ public final class Heartbeats {
     }
 
     /** A node whose governance log is a lost branch takes no records either, so operators must not count on its vote. */
-    private boolean hasRoom() {
+    public boolean hasRoom() {
         return disk.space() == DiskSpace.ENOUGH && !isGovernanceLost.getAsBoolean();
-    }
-
-    /**
-     * By member, the most that could vote for one leader's batch, by their own word: they are current, remember their votes, have
-     * room and agree on the time. It is for operators. The protocol goes by {@link Peers#isVoting}.
-     */
-    public List<Boolean> voters() {
-        List<Integer> able = IntStream.range(0, env.seat().size())
-                .filter(member ->
-                        peers.isVoting(member) && (member == env.self() ? hasRoom() : peers.get(member).hasRoom))
-                .boxed()
-                .toList();
-        List<Integer> most = able.stream()
-                .map(leader -> able.stream()
-                        .filter(member ->
-                                Math.abs(peers.get(member).wallAheadMillis - peers.get(leader).wallAheadMillis)
-                                        <= env.tuning().clockToleranceMillis())
-                        .toList())
-                .max(Comparator.comparingInt(List::size))
-                .orElse(List.of());
-        return IntStream.range(0, env.seat().size()).mapToObj(most::contains).toList();
     }
 
     public void receive(Peer peer, Heartbeat heartbeat) {

@@ -1,10 +1,7 @@
 package org.tallystick.consensus.health;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
@@ -17,9 +14,6 @@ public final class Lag {
     public static final long GRACE_MICROS = Timings.HEARTBEAT_MICROS;
 
     private static final long LAST_LAP_MICROS = Timings.SILENCE_MICROS;
-
-    /** A replica that needs longer to reach what its peers had casts no vote that counts there. */
-    private static final long FAR_BEHIND_MICROS = 3 * Timings.SILENCE_MICROS;
 
     private final Environment env;
     private final HeightTable certified;
@@ -58,42 +52,6 @@ public final class Lag {
             }
         }
         return ahead > env.seat().maxFaulty();
-    }
-
-    /** Counts only heights that more than f peers claim, so that a liar cannot inflate it. */
-    public long batchesBehind() {
-        var claimsByPartition = new HashMap<Integer, List<Long>>();
-        for (Peer peer : peers.others()) {
-            peer.claims.forEach((partition, claim) -> claimsByPartition
-                    .computeIfAbsent(partition, _ -> new ArrayList<>())
-                    .add(claim.latest));
-        }
-        int maxFaulty = env.seat().maxFaulty();
-        long behind = 0;
-        for (Map.Entry<Integer, List<Long>> entry : claimsByPartition.entrySet()) {
-            List<Long> heights = entry.getValue();
-            if (heights.size() > maxFaulty) {
-                heights.sort(Comparator.reverseOrder());
-                behind += Math.max(0, heights.get(maxFaulty) - certified.get(entry.getKey()));
-            }
-        }
-        return behind;
-    }
-
-    /** In how many partitions more than f peers are seconds ahead. It may be current all the same: see {@link #raiseTarget}. */
-    public int partitionsFarBehind() {
-        var aheadByPartition = new HashMap<Integer, Integer>();
-        for (Peer peer : peers.others()) {
-            peer.claims.forEach((partition, claim) -> {
-                if (claim.latest > certified.get(partition)
-                        && Math.max(claim.lastLapMicros, env.since(claim.since)) > FAR_BEHIND_MICROS) {
-                    aheadByPartition.merge(partition, 1, Integer::sum);
-                }
-            });
-        }
-        return (int) aheadByPartition.values().stream()
-                .filter(ahead -> ahead > env.seat().maxFaulty())
-                .count();
     }
 
     public void step() {

@@ -86,11 +86,6 @@ public final class Inspector {
         this.sliceAuthenticator = new SliceAuthenticator(seat, rosters, apps, clockMicros);
     }
 
-    /** For a roster that never changes. */
-    public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures, LongSupplier clockMicros) {
-        this(seat, seat::roster, secret, signatures, clockMicros);
-    }
-
     /** The latest that this node has proof of. */
     public Roster roster() {
         return rosters.get();

@@ -101,15 +101,9 @@ public record Heartbeat(
             requireU64(queueMicros);
         }
 
-        /** From a node that says nothing of its links, its disk and its clock. */
-        public Opinion(
-                long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, long heard) {
-            this(accused, 0, isStopping, strainMicros, 0, clockMicros, echoMicros, heard, new Fitness(true, 0), 0);
-        }
-
-        /** From a node that has had no heartbeat of the receiver's. */
+        /** From a node that has had no heartbeat of the receiver's, and says nothing of its links, its disk and its clock. */
         public Opinion(long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros) {
-            this(accused, isStopping, strainMicros, clockMicros, echoMicros, 0);
+            this(accused, 0, isStopping, strainMicros, 0, clockMicros, echoMicros, 0, new Fitness(true, 0), 0);
         }
 
         static Opinion read(ByteReader in) {

@@ -104,11 +104,6 @@ public sealed interface Statement extends Encodable {
             requireU64(start);
         }
 
-        /** One that only its counter can hold against a disk. */
-        public Progress(long counter, long boot) {
-            this(counter, boot, 0);
-        }
-
         /** The starts that sign counters of this one's range, and know this recovery, have higher numbers. */
         public static long startsAbove(long counter, int recovery) {
             return (counter >> RANGE_BITS << RANGE_BITS) + ((long) recovery << STARTS_BITS);

@@ -221,7 +221,7 @@ public final class HealthSampler {
 
     private void look(Replica replica) {
         List<MemberConduct> conduct =
-                IntStream.range(0, members).mapToObj(replica::conduct).toList();
+                IntStream.range(0, members).mapToObj(replica.gauges()::conduct).toList();
         recoverySigners = replica.gauges().recoverySigners();
         enactedRecovery = replica.enactedRecovery();
         keep(new Sample(

@@ -109,7 +109,7 @@ class SurplusVotesTest {
     }
 
     private Envelope envelope(int signer, Statement... said) {
-        var statements = new ArrayList<Statement>(List.of(new Statement.Progress(1, 1)));
+        var statements = new ArrayList<Statement>(List.of(new Statement.Progress(1, 1, 0)));
         statements.addAll(List.of(said));
         return Envelope.sign(roster, 0, signer, key, statements);
     }

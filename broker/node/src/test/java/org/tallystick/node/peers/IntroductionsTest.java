@@ -30,7 +30,8 @@ class IntroductionsTest {
     IntroductionsTest(@TempDir Path folder) {
         files = Founding.onLoopback(folder, 4);
         NodeConfig config = NodeConfig.read(files.configFile(0));
-        inspector = new Inspector(config.seat(), config.keys().agreement(), new SignatureCache(16), () -> 0);
+        inspector = new Inspector(
+                config.seat(), config.seat()::roster, config.keys().agreement(), new SignatureCache(16), () -> 0);
         introductions =
                 new Introductions(config.seat(), inspector, sent::add, (_, task) -> tasks.add(task), () -> nowMicros);
     }

@@ -33,7 +33,7 @@ public final class Liar implements Behaviour {
     private final SpamLies spam;
     private final List<LieFamily> families = new ArrayList<>();
     private final List<LieFamily> added = new ArrayList<>();
-    private volatile Statement.Progress progress = new Statement.Progress(0, 0);
+    private volatile Statement.Progress progress = new Statement.Progress(0, 0, 0);
     private volatile @Nullable Submission sample;
 
     public Liar(LiarHost host) {

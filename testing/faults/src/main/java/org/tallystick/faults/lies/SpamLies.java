@@ -110,7 +110,7 @@ public final class SpamLies extends LieFamily {
 
     /** A well-formed signature by a key that is nobody's: only the full check shows it to be wrong. */
     private Envelope badEnvelope() {
-        var salt = new Statement.Progress(0, dice.nextLong());
+        var salt = new Statement.Progress(0, dice.nextLong(), 0);
         Seat seat = host.seat();
         return Envelope.sign(seat.roster(), seat.groupId(), seat.member(), UNKNOWN_KEY, List.of(salt));
     }
@@ -130,7 +130,7 @@ public final class SpamLies extends LieFamily {
     private NewView coup(int partition) {
         long view = nextViewLed(partition);
         var viewChange = new Statement.ViewChange(view, forger.noLock(partition), List.of());
-        var salt = new Statement.Progress(0, dice.nextLong());
+        var salt = new Statement.Progress(0, dice.nextLong(), 0);
         StatementProof own = liar.sign(List.of(salt, viewChange)).proofOf(1);
         List<Signed<Statement.ViewChange>> reports = IntStream.range(
                         0, host.seat().quorum())

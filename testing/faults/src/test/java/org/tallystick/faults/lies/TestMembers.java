@@ -88,7 +88,11 @@ public final class TestMembers {
 
     Inspector inspector(int member) {
         return new Inspector(
-                new Seat(roster, 0, member), nodeKeys.get(member).agreement(), new SignatureCache(100), () -> 0);
+                new Seat(roster, 0, member),
+                new Seat(roster, 0, member)::roster,
+                nodeKeys.get(member).agreement(),
+                new SignatureCache(100),
+                () -> 0);
     }
 
     Verifier verifier() {
