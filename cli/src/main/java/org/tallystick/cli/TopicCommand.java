@@ -1,9 +1,12 @@
 package org.tallystick.cli;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
@@ -33,8 +36,7 @@ final class TopicCommand {
     void create(@Mixin TopicOptions wanted, @Mixin ProfileOptions profile) {
         CreateTopic request = wanted.command();
         try (TallyClient client = profile.connect()) {
-            TopicCreation creation =
-                    client.createTopic(placedByLoad(request, client)).join();
+            TopicCreation creation = createByLoad(request, client);
             Topic topic = creation.topic();
             String terms = topic.terms() + ".";
             System.out.println(
@@ -54,6 +56,19 @@ final class TopicCommand {
                         "No other app may use it. Widening either list takes a quorum of the members: see `tally propose access`.");
             }
         }
+    }
+
+    /** The least busy groups are only a preference. The member may have used up its share of them, or another run have picked others. */
+    private static TopicCreation createByLoad(CreateTopic request, TallyClient client) {
+        CreateTopic placed = placedByLoad(request, client);
+        return client.createTopic(placed)
+                .exceptionallyCompose(error -> !placed.equals(request)
+                                && Tally.unwrap(error) instanceof ClientException refusal
+                                && (refusal.failure() == Failure.TOPIC_NOT_CREATED
+                                        || refusal.failure() == Failure.TOPIC_DIFFERS)
+                        ? client.createTopic(request)
+                        : CompletableFuture.failedFuture(error))
+                .join();
     }
 
     /** A topic that exists is asked for as it is, so that the command can be repeated. */

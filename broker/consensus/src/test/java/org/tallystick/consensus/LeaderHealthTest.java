@@ -82,7 +82,7 @@ class LeaderHealthTest {
     }
 
     private boolean isShunned(int member) {
-        return home.replica.conduct(member).isShunned();
+        return home.replica.gauges().conduct(member).isShunned();
     }
 
     private int ledBy(int member) {
@@ -363,7 +363,8 @@ class LeaderHealthTest {
 
         trade(2 * SECOND);
 
-        assertThat(accused[0]).isEqualTo(1 << 5);
+        assertThat(accused[0]).isZero();
+        assertThat(ledBy(5)).as("the others noticed").isZero();
     }
 
     @Test
