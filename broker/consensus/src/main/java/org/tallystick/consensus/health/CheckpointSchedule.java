@@ -86,9 +86,9 @@ public final class CheckpointSchedule {
         long lastMillis = partition.chain.lastCheckpointMillis();
         boolean hasAbandoned =
                 times.abandonedAt != Clock.NEVER && env.since(times.abandonedAt) > Timings.LONGEST_DELAY_MICROS;
-        // Readers refuse the proof of a trim point if a recovery has lost it, and an idle partition would make no other.
-        boolean needsTrimProof = partition.chain.lacksMarks()
-                && LeaderSchedule.recoveryOf(partition.view()) > 0;
+        // Readers refuse the proof of a trim point if a recovery has lost it, and an idle partition would make no
+        // other.
+        boolean needsTrimProof = partition.chain.lacksMarks() && LeaderSchedule.recoveryOf(partition.view()) > 0;
         if ((hasAbandoned || needsTrimProof || partition.isLockedBelowItsHead()) && times.wantedMillis <= lastMillis) {
             // A liar may have dated the last one ahead.
             times.wantedMillis = Math.max(env.wallMillis(), lastMillis + 1);

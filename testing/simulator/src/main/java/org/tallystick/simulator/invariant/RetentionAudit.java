@@ -127,8 +127,12 @@ final class RetentionAudit {
                 .trimPoint(checkpoint.partition(), before.size())
                 .map(ChainHead::height)
                 .orElse(0L);
-        // So was a trim point that honest nodes have jumped to. The log may take it over if a recovery has lost its checkpoint.
-        if (youngest < droppedBefore || jumpers.getOrDefault(before.get(trimHeight - 1).head(), Set.of()).size() >= founders.quorum() - founders.maxFaulty()) {
+        // So was a trim point that honest nodes have jumped to. The log may take it over if a recovery has lost its
+        // checkpoint.
+        if (youngest < droppedBefore
+                || jumpers.getOrDefault(before.get(trimHeight - 1).head(), Set.of())
+                                .size()
+                        >= founders.quorum() - founders.maxFaulty()) {
             return;
         }
         Batch dropped = before.get(youngest);
