@@ -77,6 +77,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-71](bug-new-core-71.md) | NEW-CORE-71: a wiped node voted for the messages of an app whose revocation it had attested |
 | [bug-new-core-73](bug-new-core-73.md) | NEW-CORE-73: a node that lacks a decision serves a reader whose right it has ended |
 | [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
+| [a-set-aside-commit-changed-hands](a-set-aside-commit-changed-hands.md) | A retired key's COMMIT could pass for its successor's |
 
 ## Progress and leaders
 
@@ -140,6 +141,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-st-9](bug-st-9.md) | ST-9: one busy partition held the scrub for ever |
 | [bug-st-10](bug-st-10.md) | ST-10: the archive pass hung once the state passed 1 GiB |
 | [bug-st-11](bug-st-11.md) | ST-11: a repair accepted batches of another branch |
+| [an-open-block-outlived-a-jump](an-open-block-outlived-a-jump.md) | A jump to a resume point during an archive pass lost batches and spoilt state files |
 
 ## Security and the network
 

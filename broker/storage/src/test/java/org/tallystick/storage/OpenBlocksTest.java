@@ -1,16 +1,21 @@
 package org.tallystick.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.RetainedBytes;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -226,6 +231,50 @@ class OpenBlocksTest {
             store = testStore.start();
             ModelStore.of(script).assertHistory(store, testStore.random);
         }
+    }
+
+    /** Unlike a jump to a trim point, this one leaves the open block above the log's start. */
+    @Test
+    void aPassThatAJumpToAResumePointOvertakesLosesNoLaterBatch() {
+        resumeDuringAPass(0);
+    }
+
+    /** After so many rows, the batches from before and after the jump would fit one open block, and so go to the state file. */
+    @Test
+    void aPassThatAJumpToAResumePointOvertakesSpoilsNoStateFile() {
+        resumeDuringAPass(ROWS / 2);
+    }
+
+    private void resumeDuringAPass(int archivedHeight) {
+        Store store = testStore.start();
+        var log = new ModelLog(QUIET);
+        IntStream.range(0, ROWS).forEach(publisher -> log.batches.add(batchSource.batch(QUIET, publisher, new byte[0])));
+        var point = new ResumePoint(log.head(), log.summaryAt(ROWS), log.entriesAt(ROWS), Collections.nCopies(ROWS, 0L));
+        Batch checkpoint = log.checkpointAt(0);
+        append(store, batchSource.certified(log.batches.subList(0, archivedHeight)));
+        archiveRound(store);
+        append(store, batchSource.certified(List.of(log.batches.get(archivedHeight))));
+        append(store, batchSource.certified(List.of(batchSource.batch(QUIET + 1, 0, new byte[16 * Limits.KIB]))));
+        testStore.index.beforeWrite = () -> {
+            testStore.index.beforeWrite = () -> {};
+            store.appendAndSync(List.of(new JournalRecord.Resumed(point)));
+            store.appendAndSync(batchSource.certified(List.of(checkpoint)));
+            assertThat(store.height(QUIET)).isEqualTo(checkpoint.height());
+        };
+
+        IntStream.range(0, 3).forEach(_ -> archiveRound(store));
+
+        assertAll(
+                () -> assertThatThrownBy(() -> store.readEncoded(_ -> {}, QUIET, ROWS - 1, Long.MAX_VALUE, 1))
+                        .as("a height that only cold history has")
+                        .isInstanceOf(DamagedHistoryException.class),
+                () -> {
+                    testStore.losePower();
+                    Store restarted = testStore.start();
+                    assertThat(restarted.recovered().hasAmnesia()).as("amnesia").isFalse();
+                    assertThat(restarted.checkpoint(QUIET).orElseThrow().batch().header())
+                            .isEqualTo(checkpoint.header());
+                });
     }
 
     private void send(Store store, String value) {

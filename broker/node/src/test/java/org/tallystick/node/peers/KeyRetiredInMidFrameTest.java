@@ -3,11 +3,14 @@ package org.tallystick.node.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +21,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Enactment;
@@ -59,6 +63,8 @@ import org.tallystick.transport.LocalIdentity;
 class KeyRetiredInMidFrameTest {
     private static final int THIEF = 1;
     private static final int INFORMED = 2;
+    private static final PrivateKeys NEXT_KEYS = PrivateKeys.generate(new Random(1));
+    private static final Bundle BUNDLE = new Bundle(List.of(new Leaf(0, 0, 1, new Digest(1, 2, 3, 4))));
     private static final Heartbeat HEARTBEAT =
             new Heartbeat(4711, 1, true, false, null, new Heartbeat.Opinion(0, false, 0, 0, 0), List.of());
 
@@ -90,6 +96,59 @@ class KeyRetiredInMidFrameTest {
         }
     }
 
+    /** No signature is checked in such an envelope, and by the time of its turn the lane has the next key's connection. */
+    @Test
+    void norAreItsCommitsThatWereSetAside() throws Exception {
+        ExchangeFolder files = Founding.onLoopback(folder.resolve("exchange"), 4);
+        var stall = new StalledReplica();
+        try (Node _ = Node.start(NodeConfig.read(files.configFile(0)), stall, (_, _) -> {});
+                var loops = new PeerLoops(0, 1);
+                stall) {
+            stall.isDue = true;
+            stall.begun.get();
+            // The thief's comes last, after a quorum.
+            for (int member : List.of(INFORMED, 3, THIEF)) {
+                OutboundPeers peer = connect(files, member, files.roster(), loops);
+                stall.handOver(peer, commitOf(files, member, 1));
+                if (member == THIEF) {
+                    stall.handOver(peer, commitOf(files, member, 2));
+                }
+            }
+            Roster changed = retireThiefsKey(files);
+            stall.handOver(connect(files, INFORMED, changed, loops), new Rejoin(1, List.of()));
+            OutboundPeers successor = connect(files, THIEF, changed, NEXT_KEYS, loops);
+            stall.handOver(successor, HEARTBEAT);
+            stall.handOver(
+                    successor,
+                    Envelope.sign(
+                            changed,
+                            0,
+                            THIEF,
+                            NEXT_KEYS.signing(),
+                            List.of(new Statement.Vote(Phase.PREPARE, BUNDLE.id(), LeafSet.ALL))));
+
+            stall.ended.complete(true);
+
+            for (int surveys = 0; surveys < 5; ) {
+                successor.send(0, HEARTBEAT);
+                Heartbeat.Survey survey = toThatSeat.take().survey();
+                if (survey != null) {
+                    assertThat(survey.lastSeen()).as("what the node has taken from the retired key").isNull();
+                    surveys++;
+                }
+            }
+        }
+    }
+
+    private static Envelope commitOf(ExchangeFolder files, int member, long counter) {
+        return Envelope.sign(
+                files.roster(),
+                0,
+                member,
+                NodeConfig.read(files.configFile(member)).keys().signing(),
+                List.of(new Statement.Progress(counter, 1, 1), new Statement.Vote(Phase.COMMIT, BUNDLE.id(), LeafSet.ALL)));
+    }
+
     private static void sendUntil(CompletableFuture<Boolean> done, OutboundPeers from, PeerMessage message)
             throws InterruptedException {
         while (!done.isDone()) {
@@ -99,9 +158,13 @@ class KeyRetiredInMidFrameTest {
     }
 
     private static OutboundPeers connect(ExchangeFolder files, int member, Roster known, PeerLoops loops) {
+        return connect(files, member, known, NodeConfig.read(files.configFile(member)).keys(), loops);
+    }
+
+    private static OutboundPeers connect(ExchangeFolder files, int member, Roster known, PrivateKeys keys, PeerLoops loops) {
         NodeConfig config = NodeConfig.read(files.configFile(member));
         var meters = new SimpleMeterRegistry();
-        var self = LocalIdentity.ofNode(known, 0, member, config.keys().signing());
+        var self = LocalIdentity.ofNode(known, 0, member, keys.signing());
         var peers = new OutboundPeers(config.seat(), self, loops, () -> 0, meters);
         peers.start(new StageTimes(meters, () -> 0));
         return peers;
@@ -109,9 +172,8 @@ class KeyRetiredInMidFrameTest {
 
     private static Roster retireThiefsKey(ExchangeFolder files) throws InvalidProofException {
         Roster roster = files.roster();
-        PrivateKeys next = PrivateKeys.generate(new Random(1));
         NodeEntry old = roster.group(0).node(THIEF);
-        var entry = new NodeEntry(next.publicKeys(), old.peerAddress(), old.clientAddress());
+        var entry = new NodeEntry(NEXT_KEYS.publicKeys(), old.peerAddress(), old.clientAddress());
         var change =
                 new SeatChange(1, THIEF, roster.members().get(THIEF), true, List.of(new SeatChange.Node(0, entry)));
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(new ChangeSeat(change)));
@@ -121,9 +183,9 @@ class KeyRetiredInMidFrameTest {
                 .toList();
         var records = Records.of(List.of(new Enactment(motion, approvals).encode()));
         var courier =
-                Credential.issue(roster.exchange(), files.authority(0), new AppId(0, "courier", next.publicKeys()));
+                Credential.issue(roster.exchange(), files.authority(0), new AppId(0, "courier", NEXT_KEYS.publicKeys()));
         var header = new SliceHeader(new PublisherId(courier.app(), 0), 0, 0, 0, 1, records.root());
-        Authorship signed = Authorship.sign(roster.exchange(), courier, next.signing(), List.of(header), 0)
+        Authorship signed = Authorship.sign(roster.exchange(), courier, NEXT_KEYS.signing(), List.of(header), 0)
                 .getFirst();
         Batch batch = Batch.after(
                 ChainHead.genesis(roster.exchange(), 0), 0, 0, 1, 0, List.of(new Slice(header, signed, records)));
@@ -143,7 +205,45 @@ class KeyRetiredInMidFrameTest {
                 .extend(roster);
     }
 
-    private final class Holding implements Interceptors, PeerSender {
+    /** Holds the replica's thread in the middle of sending a heartbeat. */
+    private final class StalledReplica extends Overhearing implements AutoCloseable {
+        final CompletableFuture<Boolean> begun = new CompletableFuture<>();
+        final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        volatile boolean isDue;
+        private final Map<ByteBuffer, CompletableFuture<Boolean>> arrivals = new ConcurrentHashMap<>();
+
+        void handOver(OutboundPeers from, PeerMessage message) throws InterruptedException {
+            sendUntil(arrivalOf(message), from, message);
+        }
+
+        private CompletableFuture<Boolean> arrivalOf(PeerMessage message) {
+            return arrivals.computeIfAbsent(ByteBuffer.wrap(message.encode()), _ -> new CompletableFuture<>());
+        }
+
+        @Override
+        public PeerReceiver fromPeers(PeerReceiver node) {
+            return (sender, message) -> {
+                node.receive(sender, message);
+                arrivalOf(message).complete(true);
+            };
+        }
+
+        @Override
+        public void send(int member, PeerMessage message) {
+            if (isDue && message instanceof Heartbeat) {
+                begun.complete(true);
+                ended.join();
+            }
+            super.send(member, message);
+        }
+
+        @Override
+        public void close() {
+            ended.complete(true);
+        }
+    }
+
+    private final class Holding extends Overhearing {
         @Override
         public PeerReceiver fromPeers(PeerReceiver node) {
             return (sender, message) -> {
@@ -157,7 +257,9 @@ class KeyRetiredInMidFrameTest {
                 }
             };
         }
+    }
 
+    private class Overhearing implements Interceptors, PeerSender {
         @Override
         public PeerSender toPeers(PeerSender network) {
             return this;

@@ -252,6 +252,6 @@ final class LogState {
     /** All up to this height is now in the archive or in the open block. A jump may have left that behind meanwhile. */
     void onSavedUpTo(long saved, @Nullable OpenBlock leftOpen) {
         recent.removeIf(block -> block.lastHeight() <= saved);
-        open = leftOpen != null && leftOpen.lastHeight() > startHeight ? leftOpen : null;
+        open = leftOpen != null && leftOpen.lastHeight() > Math.max(startHeight, skippedTo) ? leftOpen : null;
     }
 }
