@@ -9,6 +9,7 @@ import org.tallystick.consensus.core.ViewVotes;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.governance.Catalog;
 
 /** Decides when to ask for another view, and for which. The core counts the asks, and enters the view. */
 public final class Pacemaker {
@@ -51,8 +52,14 @@ public final class Pacemaker {
      */
     public boolean leavesAtOnce(Partition partition) {
         boolean isUnfit =
-                isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : !peers.isFit(partition.leader());
+                isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : isLeaderOfNoUse(partition);
         return isUnfit && isAnyMemberFit();
+    }
+
+    private boolean isLeaderOfNoUse(Partition partition) {
+        return !peers.isFit(partition.leader())
+                || (partition.id != Catalog.GOVERNANCE_PARTITION
+                        && peers.verdicts.isAloneInRefusingRecords(partition.leader()));
     }
 
     /** If none is, each next leader would be left at once too, as fast as the network allows. So all are left to their timers. */
@@ -80,9 +87,21 @@ public final class Pacemaker {
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
-        if (own == null || !own.blames() || env.since(own.at()) >= timeout.answerMicros()) {
+        if (own != null && own.blames() && env.since(own.at()) < timeout.answerMicros()) {
+            return;
+        }
+        if (isCheapToLeave(partition)) {
+            ask(partition, viewToComplainFor(partition), true);
+        } else {
             want(partition, viewToComplainFor(partition), true);
         }
+    }
+
+    /** True if all have given the leader up, and the next view needs no locks to be shown. Such a change need not queue. */
+    public boolean isCheapToLeave(Partition partition) {
+        return (peers.verdicts.givenUp() >> partition.leader() & 1) != 0
+                && partition.isStarted()
+                && core.needsNoNewView(partition);
     }
 
     private long viewToComplainFor(Partition partition) {
@@ -115,16 +134,7 @@ public final class Pacemaker {
         queue.onTick();
     }
 
-    /** Like {@link #complain}, for one of many partitions of a leader that all have given up. A change that is cheap need not queue. */
-    void leaveJointly(Partition partition) {
-        if (core.needsNoNewView(partition)) {
-            ask(partition, viewToComplainFor(partition), true);
-        } else {
-            complain(partition);
-        }
-    }
-
-    /** The same for {@link #plan}. */
+    /** Like {@link #plan}, for one of many partitions. A change that is cheap need not queue. */
     void planJointly(Partition partition, long view) {
         if (!core.needsNoNewView(partition)) {
             plan(partition, view);

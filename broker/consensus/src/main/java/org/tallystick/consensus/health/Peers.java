@@ -19,6 +19,8 @@ public final class Peers {
     private final Shortage shortage;
     private final List<Peer> others;
     final BeatDetector beats;
+    final Verdicts verdicts;
+    public final Detours detours;
 
     /** What its peers' heights say. It says the same itself, unless it is away for a {@link Shortage}. */
     private Standing byHeights = Standing.CATCHING_UP;
@@ -38,7 +40,7 @@ public final class Peers {
     /** Bit m is set if more than f members accuse member m. */
     private long widelyAccused;
 
-    /** Bit m is set if member m was unfit at the last update, and this node was in a position to tell. */
+    /** Bit m is set if member m was unfit or unheard at the last update, and this node was in a position to tell. */
     private long unfit;
 
     private long absent;
@@ -56,6 +58,8 @@ public final class Peers {
         this.shortage = shortage;
         others = usual.others();
         beats = new BeatDetector(env, usual);
+        verdicts = new Verdicts(env, this);
+        detours = new Detours(env, this);
     }
 
     public Peer get(int member) {
@@ -107,7 +111,9 @@ public final class Peers {
         if (beats.hasNews()) {
             return lastAt;
         }
-        return Math.min(beats.beatDueAt(), isAlerted ? lastAt + Timings.TICK_MICROS : Long.MAX_VALUE);
+        return Math.min(
+                Math.min(beats.beatDueAt(), beats.nextMissAt()),
+                isAlerted ? lastAt + Timings.TICK_MICROS : Long.MAX_VALUE);
     }
 
     void onOpinionHeard() {
@@ -153,12 +159,17 @@ public final class Peers {
         return !isShunned(member) && (member == env.self() ? isSelfFit : seemsFit(get(member)));
     }
 
+    /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
+    public long quorumSilenceMicros() {
+        return Math.max(0, env.since(quorumHeardAt) - 2 * env.tuning().heartbeatMicros());
+    }
+
     boolean claimsToBeFit() {
         return isSelfFit;
     }
 
     private boolean seemsFit(Peer peer) {
-        return !isMissedByAQuorum(peer) && !lateness.isMissed(peer) && mayBeVoting(peer.member);
+        return !isMissedByAQuorum(peer) && mayBeVoting(peer.member);
     }
 
     private boolean isMissedByAQuorum(Peer peer) {
@@ -195,28 +206,8 @@ public final class Peers {
 
     /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
     public boolean isLostOnlyHere(int member) {
-        return !isAlive(member) && (widelyAccused >> member & 1) == 0;
-    }
-
-    /** A third member that is in touch with both, if the link with this member seems dead in either direction. Otherwise the member itself. */
-    public int detourTo(int member) {
-        Peer target = get(member);
-        if (isAlive(member) ? target.missesThisNode : isLostOnlyHere(member)) {
-            for (int step = 0; step < others.size(); step++) {
-                Peer third = others.get((member + step) % others.size());
-                if (third.member != member && links(third, target)) {
-                    return third.member;
-                }
-            }
-        }
-        return member;
-    }
-
-    private boolean links(Peer third, Peer target) {
-        return isFit(third.member)
-                && !third.missesThisNode
-                && !third.objectsTo(target.member)
-                && !target.objectsTo(third.member);
+        boolean isLost = !isAlive(member) || (isQuiet(member) && beats.isMissedByFew(member));
+        return isLost && (widelyAccused >> member & 1) == 0;
     }
 
     /** One bit for each member that this node thinks should lead nothing. */
@@ -229,15 +220,6 @@ public final class Peers {
             }
         }
         return accused;
-    }
-
-    boolean hasServedProbation(int member) {
-        Peer peer = get(member);
-        return standing == Standing.CURRENT
-                && peer.saysFit
-                && !peer.isLeaving()
-                && isFit(member)
-                && env.since(peer.wellSince) >= env.tuning().probationMicros();
     }
 
     /** A member that asks to rejoin must own up to being unfit, which costs it the partitions that it leads. */
@@ -267,24 +249,15 @@ public final class Peers {
         absent = 0;
         unfit = 0;
         for (int member = 0; member < env.seat().size() && isCaughtUp(); member++) {
-            unfit |= isFit(member) ? 0 : 1L << member;
+            unfit |= isFit(member) && !isLostOnlyHere(member) ? 0 : 1L << member;
             // One that only this node misses may still hear it, and need its votes.
             absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
         }
+        verdicts.update();
+        detours.update();
         if (absent != absentBefore) {
             env.effects().absent(absent);
         }
-    }
-
-    /** One bit for each unfit member that the other honest ones find unfit too, so that asking to leave it is not in vain. */
-    long givenUp() {
-        long givenUp = 0;
-        for (Peer peer : others) {
-            boolean isPlain =
-                    isMissedByAQuorum(peer) || isShunned(peer.member) || (isAlive(peer.member) && !peer.saysFit);
-            givenUp |= isPlain ? 1L << peer.member : 0;
-        }
-        return givenUp & unfit;
     }
 
     public long unfit() {
