@@ -44,6 +44,19 @@ final class InboundLink {
         return connection == null || connection.isPeerCurrent();
     }
 
+    /**
+     * Returns what goes on later, on the loop, with the frame that is being handled. It does nothing if that frame's key has been retired
+     * by then: the link may have the next key's connection, and COMMITs count on the link's word (P2).
+     */
+    synchronized Runnable putOff(Runnable task) {
+        Connection source = connection;
+        return () -> loop.execute(() -> {
+            if (source == null || source.isPeerCurrent()) {
+                task.run();
+            }
+        });
+    }
+
     /** Counts a frame that has been delivered, or dropped. */
     synchronized void charge(int frameBytes) {
         waitingBytes += frameBytes + MESSAGE_OVERHEAD_BYTES;

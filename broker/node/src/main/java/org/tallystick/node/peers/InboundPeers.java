@@ -228,8 +228,8 @@ public final class InboundPeers implements Acceptor {
     }
 
     private void inspectIfNeeded(int member, PeerMessage message) {
-        Loop loop = sender(member).link(message.lane()).loop;
-        if (!assembly.setsAside(member, message, () -> loop.execute(() -> inspect(member, message)))) {
+        InboundLink link = sender(member).link(message.lane());
+        if (!assembly.setsAside(member, message, link.putOff(() -> inspect(member, message)))) {
             inspect(member, message);
         }
     }

@@ -129,8 +129,8 @@ class KeyRetiredInMidFrameTest {
 
             stall.ended.complete(true);
 
-            for (int surveys = 0; surveys < 5; ) {
-                successor.send(0, HEARTBEAT);
+            for (int surveys = 0, number = 2; surveys < 5; number++) {
+                successor.send(0, new Heartbeat(HEARTBEAT.boot(), number, true, true, null, HEARTBEAT.opinion(), List.of()));
                 Heartbeat.Survey survey = toThatSeat.take().survey();
                 if (survey != null) {
                     assertThat(survey.lastSeen()).as("what the node has taken from the retired key").isNull();
