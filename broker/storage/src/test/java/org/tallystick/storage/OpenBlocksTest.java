@@ -12,10 +12,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.RetainedBytes;
-import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -248,8 +248,10 @@ class OpenBlocksTest {
     private void resumeDuringAPass(int archivedHeight) {
         Store store = testStore.start();
         var log = new ModelLog(QUIET);
-        IntStream.range(0, ROWS).forEach(publisher -> log.batches.add(batchSource.batch(QUIET, publisher, new byte[0])));
-        var point = new ResumePoint(log.head(), log.summaryAt(ROWS), log.entriesAt(ROWS), Collections.nCopies(ROWS, 0L));
+        IntStream.range(0, ROWS)
+                .forEach(publisher -> log.batches.add(batchSource.batch(QUIET, publisher, new byte[0])));
+        var point =
+                new ResumePoint(log.head(), log.summaryAt(ROWS), log.entriesAt(ROWS), Collections.nCopies(ROWS, 0L));
         Batch checkpoint = log.checkpointAt(0);
         append(store, batchSource.certified(log.batches.subList(0, archivedHeight)));
         archiveRound(store);

@@ -130,10 +130,13 @@ class KeyRetiredInMidFrameTest {
             stall.ended.complete(true);
 
             for (int surveys = 0, number = 2; surveys < 5; number++) {
-                successor.send(0, new Heartbeat(HEARTBEAT.boot(), number, true, true, null, HEARTBEAT.opinion(), List.of()));
+                successor.send(
+                        0, new Heartbeat(HEARTBEAT.boot(), number, true, true, null, HEARTBEAT.opinion(), List.of()));
                 Heartbeat.Survey survey = toThatSeat.take().survey();
                 if (survey != null) {
-                    assertThat(survey.lastSeen()).as("what the node has taken from the retired key").isNull();
+                    assertThat(survey.lastSeen())
+                            .as("what the node has taken from the retired key")
+                            .isNull();
                     surveys++;
                 }
             }
@@ -146,7 +149,9 @@ class KeyRetiredInMidFrameTest {
                 0,
                 member,
                 NodeConfig.read(files.configFile(member)).keys().signing(),
-                List.of(new Statement.Progress(counter, 1, 1), new Statement.Vote(Phase.COMMIT, BUNDLE.id(), LeafSet.ALL)));
+                List.of(
+                        new Statement.Progress(counter, 1, 1),
+                        new Statement.Vote(Phase.COMMIT, BUNDLE.id(), LeafSet.ALL)));
     }
 
     private static void sendUntil(CompletableFuture<Boolean> done, OutboundPeers from, PeerMessage message)
@@ -158,10 +163,12 @@ class KeyRetiredInMidFrameTest {
     }
 
     private static OutboundPeers connect(ExchangeFolder files, int member, Roster known, PeerLoops loops) {
-        return connect(files, member, known, NodeConfig.read(files.configFile(member)).keys(), loops);
+        return connect(
+                files, member, known, NodeConfig.read(files.configFile(member)).keys(), loops);
     }
 
-    private static OutboundPeers connect(ExchangeFolder files, int member, Roster known, PrivateKeys keys, PeerLoops loops) {
+    private static OutboundPeers connect(
+            ExchangeFolder files, int member, Roster known, PrivateKeys keys, PeerLoops loops) {
         NodeConfig config = NodeConfig.read(files.configFile(member));
         var meters = new SimpleMeterRegistry();
         var self = LocalIdentity.ofNode(known, 0, member, keys.signing());
@@ -182,8 +189,8 @@ class KeyRetiredInMidFrameTest {
                         MotionVote.sign(roster.exchange(), files.authority(voter), motion.digest(), voter, true))
                 .toList();
         var records = Records.of(List.of(new Enactment(motion, approvals).encode()));
-        var courier =
-                Credential.issue(roster.exchange(), files.authority(0), new AppId(0, "courier", NEXT_KEYS.publicKeys()));
+        var courier = Credential.issue(
+                roster.exchange(), files.authority(0), new AppId(0, "courier", NEXT_KEYS.publicKeys()));
         var header = new SliceHeader(new PublisherId(courier.app(), 0), 0, 0, 0, 1, records.root());
         Authorship signed = Authorship.sign(roster.exchange(), courier, NEXT_KEYS.signing(), List.of(header), 0)
                 .getFirst();
