@@ -134,9 +134,11 @@ class KeyRetiredInMidFrameTest {
                         0, new Heartbeat(HEARTBEAT.boot(), number, true, true, null, HEARTBEAT.opinion(), List.of()));
                 Heartbeat.Survey survey = toThatSeat.take().survey();
                 if (survey != null) {
-                    assertThat(survey.lastSeen())
-                            .as("what the node has taken from the retired key")
-                            .isNull();
+                    // The first envelope was inspected before the change, so the replica may have heard it.
+                    var seen = survey.lastSeen();
+                    assertThat(seen == null ? 0 : seen.statement().counter())
+                            .as("the retired key's last counter that was heard")
+                            .isLessThan(2);
                     surveys++;
                 }
             }
