@@ -50,7 +50,7 @@ public record PublisherIdsInUse(long rows, long budget, long fullestPercent) {
             for (int member = 0; member < rows.length; member++) {
                 int budget = sequences.budgetAt(member, Long.MAX_VALUE);
                 budgets[member] += budget;
-                int held = sequences.rowsHeldFor(member);
+                int held = sequences.tableAtTip().rowsHeldFor(member);
                 rows[member] += held;
                 fullest[member] = Math.max(fullest[member], 100L * held / budget);
             }

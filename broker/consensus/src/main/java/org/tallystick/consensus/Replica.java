@@ -204,7 +204,8 @@ public final class Replica {
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
-        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk, lostGovernance::isShown);
+        heartbeats = new Heartbeats(
+                env, core, heights, peers, strain, lanes, disk, () -> !hasTheDecisions(partitions.governanceHeight()));
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         peerGauges = new PeerGauges(env, heights, peers);
@@ -229,7 +230,7 @@ public final class Replica {
         checkpointSchedule =
                 new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
-        jointChanges = new JointChanges(env, core, peers, pacemaker);
+        jointChanges = new JointChanges(env, core, peers, pacemaker, waves);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
@@ -582,12 +583,14 @@ public final class Replica {
 
     /** False if it knows that the governance log up to this height leaves out decisions, which may have revoked an app. */
     private boolean mayJudgeRecords(Partition partition, long governanceHeight) {
+        return partition.id == Catalog.GOVERNANCE_PARTITION || hasTheDecisions(governanceHeight);
+    }
+
+    private boolean hasTheDecisions(long governanceHeight) {
         return owedDecisions == null
                 ? !lostGovernance.isShown()
-                : partition.id == Catalog.GOVERNANCE_PARTITION
-                        || governanceHeight
-                                >= owedDecisions.heightFromBeforeAbsence(
-                                        core.recovery().enacted());
+                : governanceHeight
+                        >= owedDecisions.heightFromBeforeAbsence(core.recovery().enacted());
     }
 
     /** A node that has forgotten decisions still passes its clients' slices on, since those who vote judge them again. */

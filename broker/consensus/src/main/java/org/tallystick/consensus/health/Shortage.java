@@ -9,10 +9,7 @@ import org.tallystick.consensus.env.Timings;
  * up, which sends its clients and its partitions elsewhere, and accuses nobody. It still votes, and its partitions' timers run on (P8).
  */
 public final class Shortage {
-    /**
-     * Moving a node's clients and partitions costs the others about as much as a second or two of their usual work. So the less
-     * headroom they have, the longer a shortage must last before that is worth it. Most end by themselves.
-     */
+    /** The store's background work comes in bursts, which end by themselves. They last longer where the others are strained too. */
     private static final int TIMES_SHARED_STRAIN = 25;
 
     private final Environment env;
@@ -34,9 +31,9 @@ public final class Shortage {
     /** What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. */
     void update(boolean isCaughtUp) {
         long shared = 2 * usual.sharedStrainMicros();
-        // The store's background work comes in bursts, which end by themselves.
-        long toleratedMicros =
-                (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros();
+        long toleratedMicros = disk.isBehind()
+                ? 2 * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros()
+                : Timings.SHORTAGE_MICROS;
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
         } else if (isAway() || env.since(copedAt) > toleratedMicros) {

@@ -231,12 +231,7 @@ public final class Inspector {
     }
 
     private boolean namesOnlyMembers(Batch batch) {
-        for (int i = 0; i < batch.sliceCount(); i++) {
-            if (batch.slice(i).member() >= seat.size()) {
-                return false;
-            }
-        }
-        return true;
+        return batch.slices().stream().allMatch(slice -> slice.member() < seat.size());
     }
 
     private void verifyEnvelope(Verifier verifier, int sender, Envelope envelope) throws InvalidProofException {

@@ -85,7 +85,7 @@ final class SliceAuthenticator {
         }
         boolean isTagged = app.hasTagged(slice.digest(), authenticator, seat.member());
         if (isTagged && !topicChecksSignatures && !isGovernance(slice) && !suspects(app.issuer)) {
-            return new AuthenticSlice(this, submission, epoch, false);
+            return new AuthenticSlice(this, submission, epoch, true, false);
         }
         if (!isTagged && !trySpend(untaggedByIssuer[app.issuer])) {
             return SliceVerdict.Declined.UNCHECKED;
@@ -98,8 +98,7 @@ final class SliceAuthenticator {
         return new AuthenticSlice(
                 this,
                 topicChecksSignatures ? new Submission(slice, authenticator.withoutTags()) : submission,
-                epoch,
-                true);
+                epoch, false, true);
     }
 
     /**
@@ -158,7 +157,7 @@ final class SliceAuthenticator {
         var slices = new ArrayList<AuthenticSlice>(relay.submissions().size());
         for (Submission submission : relay.submissions()) {
             if (tagsSuffice) {
-                slices.add(new AuthenticSlice(this, submission, epoch, false));
+                slices.add(new AuthenticSlice(this, submission, epoch, true, false));
                 continue;
             }
             Slice slice = submission.slice();
@@ -168,7 +167,7 @@ final class SliceAuthenticator {
             }
             boolean isTagged = isVouchedByTag(app, slice, submission.authenticator());
             if (isTagged && !relay.isLate() && !suspects(app.issuer)) {
-                slices.add(new AuthenticSlice(this, submission, epoch, false));
+                slices.add(new AuthenticSlice(this, submission, epoch, true, false));
             } else if (isSignedElseNote(app, slice, submission.authenticator(), result)) {
                 slices.add(new AuthenticSlice(this, submission, epoch, isTagged, true));
             }
