@@ -3,7 +3,7 @@
 **Problem.** At 50,000 messages a second a node spent 41 µs on each. The threads `replica`, `votes`, `data-in` and `views` took 21 of those, and the aim was to halve the protocol's part.
 The replica took 8.1 µs in a node and 4.2 in `tools/replica-bench`, and nobody knew why.
 
-**Outcome. The aim was missed: the changes below save 7% of the first three threads.** More than half of what is left is paid for each wave, and not for each message.
+**Outcome. The aim was missed: the changes below save about 6% of the first three threads.** More than half of what is left is paid for each wave, and not for each message.
 
 ## Where it goes
 
@@ -35,6 +35,7 @@ In a run in which the setting did nothing, rows differed by up to 3%. The first 
 | And no round of COMMITs at all, which breaks P1 and is only a bound | 351 | 229 | 268 |
 
 At 10,000 a second piggybacking gained nothing that could be measured, and unchecked COMMITs took `votes` from 242 to 214. Prefetching alone took `data-in` from 265 to 258 in another run at 40,000.
+That is within the noise and took 35 lines behind the wall, so it was taken out again. Its code is in ebae1e7c7.
 
 **COMMITs without a check.** No lock or certificate holds a COMMIT, so the link's authentication does for the vote. The envelope's counter must still be on the disk before the ATTEST that rests on it (P7).
 It is stored unchecked beside the last checked one, and is checked when a survey needs it. [An earlier page](waves.md) had judged that second slot not worth its 0.03 core.

@@ -16,3 +16,7 @@ Two pass, and 13200065 shows [NEW-PROGRESS-15](bug-new-progress-15.md).
 Someone else checked this change. On 0a2f7f10 the two seeds that had not been traced pass with 6.3 and 5.6 million events, at a steady rate.
 
 **Cost.** A flood among 30 nodes is caught half as late again.
+
+**It has come back, and is open.** The limit grows with the nodes, but not with a run's length. `./tally simulate 8810033 --mixed` has 30 nodes, and reaches the limit at 216 s on fad5a300a, and at 208 s with unchecked COMMITs.
+The second trace grows by a steady 10,000 to 14,000 lines a second, and that run passed every check in a copy whose limit was ten times as high. The limit has not been changed.
+To scale it by time would catch a flood later in long runs.

@@ -18,11 +18,9 @@ import org.tallystick.consensus.catchup.ResumePoints;
 import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
 import org.tallystick.consensus.core.Core;
-import org.tallystick.consensus.core.CoreListener;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.core.PeerStatus;
-import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.core.Vetoes;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Clock;
@@ -793,7 +791,7 @@ public final class Replica {
         }
     }
 
-    private final class CoreEvents implements CoreListener {
+    private final class CoreEvents implements Prefetch.Listener {
         @Override
         public void onCertified(Partition partition, List<Batch> batches) {
             certifiedBatches += batches.size();
@@ -803,18 +801,8 @@ public final class Replica {
         }
 
         @Override
-        public void beforePreparing(Proposal proposal) {
-            prefetch.forPreparing(proposal);
-        }
-
-        @Override
-        public void beforeVoting(@Nullable Slot[] slots) {
-            prefetch.forVoting(slots);
-        }
-
-        @Override
-        public void beforeCertifying(@Nullable Slot[] slots) {
-            prefetch.forCertifying(slots);
+        public Prefetch prefetch() {
+            return prefetch;
         }
 
         @Override

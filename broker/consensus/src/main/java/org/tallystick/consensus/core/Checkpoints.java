@@ -118,7 +118,8 @@ public final class Checkpoints {
     /** A voter's own clock must agree, because a false date could expire a whole log. */
     boolean isValid(Partition partition, Batch batch, long clockMillis) {
         var atTip = partition.chain.summariesAtTip();
-        return isValid(partition, atTip.getFirst(), batch, clockMillis) || (atTip.size() > 1 && isValid(partition, atTip.getLast(), batch, clockMillis));
+        return isValid(partition, atTip.getFirst(), batch, clockMillis)
+                || (atTip.size() > 1 && isValid(partition, atTip.getLast(), batch, clockMillis));
     }
 
     private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis) {

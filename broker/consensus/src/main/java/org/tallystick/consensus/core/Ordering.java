@@ -177,9 +177,9 @@ final class Ordering {
     void retryAll() {
         rounds.forEach(round -> round.forEachOpenSlot(this::place));
         rounds.forEach(round -> round.forEachPlacedSlot((partition, _) -> {
- partition.hasStuckSlots = true;
- partition.markChanged();
- }));
+            partition.hasStuckSlots = true;
+            partition.markChanged();
+        }));
     }
 
     private void place(Slot slot) {

@@ -2,7 +2,6 @@ package org.tallystick.consensus.inspect;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +67,6 @@ final class KnownApps {
             .executor(Runnable::run)
             .build();
 
-    /** Keeps the compiler from leaving the reads of {@link #prefetch} out. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetched;
-
     KnownApps(Supplier<Roster> rosters, AgreementSecret secret) {
         this.rosters = rosters;
         this.secret = secret;
@@ -115,35 +110,10 @@ final class KnownApps {
         return app != null ? app : check(credential);
     }
 
-    /**
-     * Only brings what {@link #remembered} and the tags will need into the processor's cache. One app after another would wait for four
-     * misses each, and these loops overlap them.
-     */
-    void prefetch(List<Slice> slices) {
-        var found = new App[slices.size()];
-        for (int i = 0; i < found.length; i++) {
-            found[i] = recent[slotOf(slices.get(i))];
-        }
-        int read = 0;
-        for (App app : found) {
-            read += app == null ? 0 : app.issuer;
-        }
-        for (App app : found) {
-            if (app != null && app.tagKey != null) {
-                read += app.credential[Signature.BYTES] + app.credential[2 * Signature.BYTES] + app.tagKey.prefetch();
-            }
-        }
-        prefetched = read;
-    }
-
-    private static int slotOf(Slice slice) {
-        return slice.credentialHashCode() & (RECENT_CREDENTIALS - 1);
-    }
-
     /** Null if finding out would take public-key work. */
     @Nullable
     App remembered(Slice slice) {
-        int slot = slotOf(slice);
+        int slot = slice.credentialHashCode() & (RECENT_CREDENTIALS - 1);
         // Two places for each, or a few busy apps would keep pushing each other out.
         for (int way = 0; way < 2; way++) {
             App app = recent[slot ^ way];

@@ -98,7 +98,9 @@ final class SliceAuthenticator {
         return new AuthenticSlice(
                 this,
                 topicChecksSignatures ? new Submission(slice, authenticator.withoutTags()) : submission,
-                epoch, false, true);
+                epoch,
+                false,
+                true);
     }
 
     /**
@@ -128,13 +130,6 @@ final class SliceAuthenticator {
     }
 
     private boolean tagsSuffice(Proposal proposal) {
-        var all = new ArrayList<Slice>(2 * proposal.entries().size());
-        for (Proposal.Entry entry : proposal.entries()) {
-            for (int i = 0; i < entry.batch().sliceCount(); i++) {
-                all.add(entry.batch().slice(i));
-            }
-        }
-        apps.prefetch(all);
         for (Proposal.Entry entry : proposal.entries()) {
             List<Slice> slices = entry.batch().slices();
             int count = Math.min(slices.size(), entry.authenticators().size());

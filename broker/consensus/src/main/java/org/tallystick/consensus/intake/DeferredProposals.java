@@ -36,7 +36,9 @@ public final class DeferredProposals {
             core.onProposal(sender, proposal, admitted);
             return;
         }
-        long costBytes = proposal.entries().stream().mapToLong(entry -> entry.batch().sizeBytes() + ENTRY_OVERHEAD_BYTES).sum();
+        long costBytes = proposal.entries().stream()
+                .mapToLong(entry -> entry.batch().sizeBytes() + ENTRY_OVERHEAD_BYTES)
+                .sum();
         queue.add(new Deferred(proposal, admitted, costBytes));
         bytesBySender[sender] += costBytes;
         // An honest leader has less than this under way, so the oldest are certified, and catch-up will bring them.

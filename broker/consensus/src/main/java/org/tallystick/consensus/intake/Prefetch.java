@@ -3,6 +3,7 @@ package org.tallystick.consensus.intake;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.core.CoreListener;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.core.Slot;
@@ -24,6 +25,26 @@ import org.tallystick.ledger.log.Slice;
  * before, and should have few branches that depend on what it loads. See journal/a-bundle-at-a-time.md.
  */
 public final class Prefetch {
+    /** Prefetches before each of the core's steps. */
+    public interface Listener extends CoreListener {
+        Prefetch prefetch();
+
+        @Override
+        default void beforePreparing(Proposal proposal) {
+            prefetch().forPreparing(proposal);
+        }
+
+        @Override
+        default void beforeVoting(@Nullable Slot[] slots) {
+            prefetch().forVoting(slots);
+        }
+
+        @Override
+        default void beforeCertifying(@Nullable Slot[] slots) {
+            prefetch().forCertifying(slots);
+        }
+    }
+
     private final Partitions partitions;
     private final Requests requests;
     private final LeaderTimeout timeout;

@@ -22,11 +22,6 @@ public final class TagKey {
         second = secret.b();
     }
 
-    /** Only brings the key into the processor's cache. The result is 0 for all but one key in 2^128. */
-    public int prefetch() {
-        return (first | second) == 0 ? 1 : 0;
-    }
-
     /** Writes the message's tag into {@code tags}. */
     public void tag(Digest message, byte[] tags, int offset) {
         System.arraycopy(ENGINE.get().mac(this, message), 0, tags, offset, TAG_BYTES);
