@@ -175,12 +175,10 @@ final class Ordering {
 
     /** Leaves may have been waiting for their partition, their governance height, or this replica's right to vote. */
     void retryAll() {
-        rounds.forEach(round -> round.forEachOpenSlot(slot -> {
-            place(slot);
-            if (slot.partition != null) {
-                slot.partition.hasStuckSlots = true;
-                slot.partition.markChanged();
-            }
+        rounds.forEach(round -> round.forEachOpenSlot(this::place));
+        rounds.forEach(round -> round.forEachPlacedSlot((partition, _) -> {
+            partition.hasStuckSlots = true;
+            partition.markChanged();
         }));
     }
 

@@ -85,7 +85,7 @@ final class SliceAuthenticator {
         }
         boolean isTagged = app.hasTagged(slice.digest(), authenticator, seat.member());
         if (isTagged && !topicChecksSignatures && !isGovernance(slice) && !suspects(app.issuer)) {
-            return new AuthenticSlice(this, submission, epoch, false);
+            return new AuthenticSlice(this, submission, epoch, true, false);
         }
         if (!isTagged && !trySpend(untaggedByIssuer[app.issuer])) {
             return SliceVerdict.Declined.UNCHECKED;
@@ -99,6 +99,7 @@ final class SliceAuthenticator {
                 this,
                 topicChecksSignatures ? new Submission(slice, authenticator.withoutTags()) : submission,
                 epoch,
+                false,
                 true);
     }
 
@@ -129,13 +130,6 @@ final class SliceAuthenticator {
     }
 
     private boolean tagsSuffice(Proposal proposal) {
-        var all = new ArrayList<Slice>(2 * proposal.entries().size());
-        for (Proposal.Entry entry : proposal.entries()) {
-            for (int i = 0; i < entry.batch().sliceCount(); i++) {
-                all.add(entry.batch().slice(i));
-            }
-        }
-        apps.prefetch(all);
         for (Proposal.Entry entry : proposal.entries()) {
             List<Slice> slices = entry.batch().slices();
             int count = Math.min(slices.size(), entry.authenticators().size());
@@ -158,7 +152,7 @@ final class SliceAuthenticator {
         var slices = new ArrayList<AuthenticSlice>(relay.submissions().size());
         for (Submission submission : relay.submissions()) {
             if (tagsSuffice) {
-                slices.add(new AuthenticSlice(this, submission, epoch, false));
+                slices.add(new AuthenticSlice(this, submission, epoch, true, false));
                 continue;
             }
             Slice slice = submission.slice();
@@ -168,7 +162,7 @@ final class SliceAuthenticator {
             }
             boolean isTagged = isVouchedByTag(app, slice, submission.authenticator());
             if (isTagged && !relay.isLate() && !suspects(app.issuer)) {
-                slices.add(new AuthenticSlice(this, submission, epoch, false));
+                slices.add(new AuthenticSlice(this, submission, epoch, true, false));
             } else if (isSignedElseNote(app, slice, submission.authenticator(), result)) {
                 slices.add(new AuthenticSlice(this, submission, epoch, isTagged, true));
             }

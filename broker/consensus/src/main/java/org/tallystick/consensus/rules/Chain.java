@@ -260,12 +260,7 @@ public final class Chain {
     }
 
     public boolean backsCheckpoint() {
-        for (Link link : backed()) {
-            if (link.batch().checkpoint() != null) {
-                return true;
-            }
-        }
-        return false;
+        return backed != null && backed.stream().anyMatch(link -> link.batch.isCheckpoint());
     }
 
     /**
