@@ -41,6 +41,9 @@ public final class Lateness {
         /** When it was last heard again after a pause that was let pass. */
         long wokeAt = Clock.NEVER;
 
+        /** When it last said that nothing is queued on its links. */
+        long linksClearAt = Clock.NEVER;
+
         long sentencedUntil = Clock.NEVER;
 
         final Relapses relapses = new Relapses();
@@ -90,9 +93,15 @@ public final class Lateness {
         return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain / 2, Timings.MAX_DISTANCE_MICROS);
     }
 
-    /** It is not measured against the others' strain, or two liars could cancel an honest leader's word by saying the same. */
+    /**
+     * It is not measured against the others' strain, or two liars could cancel an honest leader's word by saying the same. Queues on its
+     * links count only for as long as a burst lasts, unless more than f peers are strained too: no leader steps down for a slow line.
+     */
     public boolean ownsUpToStrain(int leader) {
-        return usual.peer(leader).strainMicros >= Timings.LEADER_STALL_MICROS;
+        Peer peer = usual.peer(leader);
+        boolean hasSlowLine = env.since(accounts[leader].linksClearAt) > Timings.RATE_BURST_MICROS
+                && usual.sharedStrainMicros() < Timings.LEADER_STALL_MICROS;
+        return peer.strainMicros - (hasSlowLine ? peer.queueMicros : 0) >= Timings.LEADER_STALL_MICROS;
     }
 
     /**
@@ -124,6 +133,7 @@ public final class Lateness {
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
             account.recent.age(elapsedMicros);
+            account.linksClearAt = peer.queueMicros == 0 ? env.now() : account.linksClearAt;
             // After this node's own pause every heartbeat is late, though a slice may wait for only one leader.
             long heartbeatMicros = env.since(peer.heardAt) - env.tuning().heartbeatMicros();
             account.recent.add(counted(account, Math.max(account.oldestSliceMicros, heartbeatMicros)));
