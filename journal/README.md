@@ -28,6 +28,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-fixed-cost-of-a-wave](the-fixed-cost-of-a-wave.md) | COMMITs count on the link's word, and small messages leave with others. The protocol's CPU was not halved. | Holds |
 | [delivering-on-commits](delivering-on-commits.md) | Delivering one round earlier gains a fifth between sites, but weakens P2 across a change of keys. | Holds, and kept as a patch |
 | [waves-in-step](waves-in-step.md) | Where a wave's time goes. A phase lock keeps relays from missing their wave, and batches are written before their sync. Waiting for relays lost. | Holds |
+| [slow-lines-and-bare-quorums](slow-lines-and-bare-quorums.md) | Queues excuse a leader for only a second. With f members down, nodes hurry, deliver in parts and spread their guests. | Holds |
 | [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
 | [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Amended by [proving-a-recovery](proving-a-recovery.md) |

@@ -1,6 +1,6 @@
 # NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5
 
-Every seed of its test has met the target since [waves](../waves.md) and punctual heartbeats, so its mark is off. No cause was proven, and a seed still missed with waves alone, so that may be chance. It is a matter of speed, and breaks none of P1 to P10.
+Every seed of its test has met the target since [the changes for bare quorums](../slow-lines-and-bare-quorums.md), so its mark is off. It is a matter of speed, and breaks none of P1 to P10.
 
 **How it shows.** The story `spam` has passed or failed by chance since it was written. Its p99 was 99, 86 and 91 ms with seeds 1 to 3, against limits of 94, 97 and 90.
 

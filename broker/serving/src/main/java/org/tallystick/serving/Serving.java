@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
@@ -39,12 +40,29 @@ public final class Serving {
         final AtomicLong backlogBytes = new AtomicLong();
         boolean hasMissedTurns;
 
+        /** Only while the quorum is bare. */
+        @Nullable
+        GuestShedding shedding;
+
         Mailbox(Shard shard) {
             this.shard = shard;
+        }
+
+        void measureWait() {
+            GuestShedding measured = shedding;
+            if (measured != null && !hasMissedTurns) {
+                long postedAtMicros = shard.host.nowMicros();
+                shard.thread.execute(() -> {
+                    measured.onTurn(postedAtMicros, shard.host.nowMicros());
+                    shard.settle();
+                });
+            }
         }
     }
 
     private final int groupId;
+    private final int self;
+    private final int spareMembers;
     private final Catalog catalog;
     private final Permissions permissions;
     private final PlacementIndex placements = new PlacementIndex();
@@ -52,10 +70,14 @@ public final class Serving {
     private final ServingCounters servingCounters = new ServingCounters();
     private final AdmissionController admission;
     private final List<Mailbox> mailboxes = new ArrayList<>();
+    private final Clumps clumps = new Clumps();
     private Standing standing = Standing.CATCHING_UP;
     private TurnOutput turn = new TurnOutput();
     private long certifiedRecords;
     private long latestBatchMillis;
+
+    /** True while every quorum needs all who are left, so that a pause at any of them makes a clump. */
+    private boolean isQuorumBare;
 
     /** Makes one shard for each thread. {@code recovered} is what the replica starts from. */
     public Serving(
@@ -66,6 +88,8 @@ public final class Serving {
             ServingHost host,
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
+        self = seat.member();
+        spareMembers = seat.size() - seat.quorum();
         admission = new AdmissionController(seat, host, servingCounters);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
@@ -172,6 +196,16 @@ public final class Serving {
 
     /** See {@link Effects#missed}. */
     public void missed(long members) {
+        boolean wasBare = isQuorumBare;
+        isQuorumBare = Long.bitCount(members) >= spareMembers;
+        if (isQuorumBare != wasBare) {
+            for (Mailbox mailbox : mailboxes) {
+                Shard shard = mailbox.shard;
+                mailbox.shedding =
+                        isQuorumBare ? new GuestShedding(self, shard.sessions, shard.host.nowMicros()) : null;
+            }
+        }
+        admission.onMissed(members);
         notice(shard -> shard.standbys.onMissed(members));
     }
 
@@ -204,18 +238,11 @@ public final class Serving {
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
         boolean hasNews = turn.sizeBytes > 0;
-        // The first shard that gets the turn also gives its credits back, which spares this thread a look at every
-        // slice.
-        boolean isAdmissionTold = false;
-        for (Mailbox mailbox : mailboxes) {
-            if (mailbox.hasMissedTurns) {
-                restartIfDrained(mailbox);
-            } else if (hasNews) {
-                isAdmissionTold |= post(mailbox, turn, !isAdmissionTold);
-            }
+        if (isQuorumBare && turn.batchCount > 0) {
+            mailboxes.forEach(Mailbox::measureWait);
         }
-        if (!isAdmissionTold && (hasNews || admission.isAwaited())) {
-            admission.onTurn(turn);
+        for (TurnOutput part : isQuorumBare ? clumps.split(turn) : List.of(turn)) {
+            handOver(part, hasNews);
         }
         if (hasNews) {
             if (turn.records > 0) {
@@ -223,6 +250,22 @@ public final class Serving {
                 latestBatchMillis = turn.batches[turn.batchCount - 1].timeMillis();
             }
             turn = new TurnOutput();
+        }
+    }
+
+    private void handOver(TurnOutput output, boolean hasNews) {
+        // The first shard that gets the turn also gives its credits back, which spares this thread a look at every
+        // slice.
+        boolean isAdmissionTold = false;
+        for (Mailbox mailbox : mailboxes) {
+            if (mailbox.hasMissedTurns) {
+                restartIfDrained(mailbox);
+            } else if (hasNews) {
+                isAdmissionTold |= post(mailbox, output, !isAdmissionTold);
+            }
+        }
+        if (!isAdmissionTold && (hasNews || admission.isAwaited())) {
+            admission.onTurn(output);
         }
     }
 

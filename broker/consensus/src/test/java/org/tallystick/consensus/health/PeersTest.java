@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.BareCore;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.ledger.wire.Standing;
 
 class PeersTest {
@@ -13,12 +14,9 @@ class PeersTest {
     private final Strain strain = new Strain(bare, disk);
     private final UsualDelay usual = new UsualDelay(bare.env, bare.core.epochs(), strain);
     private final LeaderTimeout leaderTimeout = new LeaderTimeout(bare.env, usual, false);
-    private final Peers peers = new Peers(
-            bare.env,
-            leaderTimeout,
-            usual,
-            new Lateness(bare.env, bare.core.epochs(), usual, leaderTimeout),
-            new Shortage(bare.env, strain, disk, usual));
+    private final Lateness lateness = new Lateness(bare.env, bare.core.epochs(), usual, leaderTimeout);
+    private final Peers peers =
+            new Peers(bare.env, leaderTimeout, usual, lateness, new Shortage(bare.env, strain, disk, usual));
 
     @Test
     void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {
@@ -36,6 +34,27 @@ class PeersTest {
 
         hearAll();
         assertThat(standingAfter(1)).isEqualTo(Standing.CURRENT);
+    }
+
+    @Test
+    void queuesOnItsLinksExcuseALeaderOnlyForABurstOrIfOthersShareThem() {
+        hearAll();
+        standingAfter(0);
+        queueUp(peers.get(1));
+        assertThat(lateness.ownsUpToStrain(1)).isTrue();
+
+        standingAfter(Timings.RATE_BURST_MICROS + 1);
+        assertThat(lateness.ownsUpToStrain(1)).isFalse();
+
+        peers.others().forEach(PeersTest::queueUp);
+        hearAll();
+        standingAfter(1);
+        assertThat(lateness.ownsUpToStrain(1)).isTrue();
+    }
+
+    private static void queueUp(Peer peer) {
+        peer.queueMicros = Timings.LEADER_STALL_MICROS;
+        peer.strainMicros = peer.queueMicros;
     }
 
     /** None of them holds anything that this node lacks. */
