@@ -18,11 +18,9 @@ import org.tallystick.consensus.catchup.ResumePoints;
 import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
 import org.tallystick.consensus.core.Core;
-import org.tallystick.consensus.core.CoreListener;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.core.PeerStatus;
-import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.core.Vetoes;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Clock;
@@ -195,7 +193,7 @@ public final class Replica {
         waves = new Waves(clock, seat.member(), sendInterval::micros);
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
-        flushes = new FlushTimer(env, core, disk, strain, waves);
+        flushes = new FlushTimer(env, core, disk, strain, waves, sendInterval);
         var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
@@ -543,6 +541,7 @@ public final class Replica {
         strain.setHeldUp(requestTimers.heldUpMicros());
         requestTimers.measureLeaders();
         peers.update(core.amnesia().remembersItsVotes());
+        sendInterval.setQuorumBare(peers.isQuorumBare());
         if (wasCutOff && peers.standing() != Standing.CUT_OFF) {
             // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
             partitions.all().forEach(core::abandonProposals);
@@ -793,7 +792,7 @@ public final class Replica {
         }
     }
 
-    private final class CoreEvents implements CoreListener {
+    private final class CoreEvents implements Prefetch.Listener {
         @Override
         public void onCertified(Partition partition, List<Batch> batches) {
             certifiedBatches += batches.size();
@@ -803,18 +802,8 @@ public final class Replica {
         }
 
         @Override
-        public void beforePreparing(Proposal proposal) {
-            prefetch.forPreparing(proposal);
-        }
-
-        @Override
-        public void beforeVoting(@Nullable Slot[] slots) {
-            prefetch.forVoting(slots);
-        }
-
-        @Override
-        public void beforeCertifying(@Nullable Slot[] slots) {
-            prefetch.forCertifying(slots);
+        public Prefetch prefetch() {
+            return prefetch;
         }
 
         @Override

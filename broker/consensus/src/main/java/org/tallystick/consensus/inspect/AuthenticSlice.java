@@ -16,10 +16,6 @@ public final class AuthenticSlice implements SliceVerdict {
     private final long governanceCostBytes;
     private boolean isSigned;
 
-    AuthenticSlice(SliceAuthenticator checker, Submission submission, int epoch, boolean isSigned) {
-        this(checker, submission, epoch, !isSigned, isSigned);
-    }
-
     AuthenticSlice(SliceAuthenticator checker, Submission submission, int epoch, boolean isTagged, boolean isSigned) {
         this.epoch = epoch;
         this.isTagged = isTagged;

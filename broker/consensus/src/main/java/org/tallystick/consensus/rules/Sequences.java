@@ -129,10 +129,6 @@ public final class Sequences {
                 : new SequenceState(rows.get(row, session), rows.get(row, next));
     }
 
-    public int rowsHeldFor(int member) {
-        return rows.rowsHeldFor(member);
-    }
-
     public SequenceTable tableAtTip() {
         return rows;
     }
