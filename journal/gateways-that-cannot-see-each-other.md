@@ -56,3 +56,9 @@ It read nothing more. Its session ran out, the other consumer rightly got its pa
 A gateway listed only the peers whose last probe had been answered within 700 ms, and a client keeps that list for five minutes. The gateways' own logs were gone, so the late probe is inferred.
 A test that stalls the standby while a client asks strands that client in the same way. A silent peer now stays listed for 10 s, and one whose port is closed still leaves at once.
 To list all for ever would make an admin client, which asks every broker, wait for a machine that is gone. After a longer stall only `bootstrap.servers` helps.
+
+## A failure that is not explained
+
+At e8ca02b02, `KafkajsThroughFaultsTest#norDoesOneWhenAllConnectionsAreCutAgainAndAgain` failed in a full check that shared its 32 cores with simulations, at a load average of about 150.
+With four sends at once, 5 of 76 failed, one with a closed connection and four with `NOT_ENOUGH_REPLICAS`. Nothing was lost or doubled. A send took 1.6 s on average, and connections were cut every 2 s, so five retries may simply have been too few.
+That was not proven, and the test is unchanged. It had passed at 8246441d7.
