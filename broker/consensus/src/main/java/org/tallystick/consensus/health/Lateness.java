@@ -98,10 +98,10 @@ public final class Lateness {
      * links count only for as long as a burst lasts, unless more than f peers are strained too: no leader steps down for a slow line.
      */
     public boolean ownsUpToStrain(int leader) {
-        Peer peer = usual.peer(leader);
         boolean hasSlowLine = env.since(accounts[leader].linksClearAt) > Timings.RATE_BURST_MICROS
                 && usual.sharedStrainMicros() < Timings.LEADER_STALL_MICROS;
-        return peer.strainMicros - (hasSlowLine ? peer.queueMicros : 0) >= Timings.LEADER_STALL_MICROS;
+        long unexcusedMicros = hasSlowLine ? usual.peer(leader).queueMicros : 0;
+        return usual.peer(leader).strainMicros >= Timings.LEADER_STALL_MICROS + unexcusedMicros;
     }
 
     /**
