@@ -58,3 +58,15 @@ or more makes a second cache, which doubles the time and the size.
 **Tests use it.** `./check --full` makes it after the build, and an acceptance test hands it on to the nodes that
 it starts. `ExactlyOnceTest` took 61 s of processor time, where it had taken 82 with neither the cache nor the changes in
 [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md).
+
+## The cache slows a loaded node
+
+Once the benchmark's nodes used the cache, six runs at 50,000 messages a second all saturated, at 70 µs a message where 39 were expected. With one commit on one calm machine at 25,000 a second, and the cache on, off and on again:
+
+| | On | Off | On |
+|---|---|---|---|
+| The `data-in` thread, in µs a message | 26.7 | 5.8 | 26.2 |
+| Calm p99, in ms | 62 | 32 | 62 |
+| Publishers served after a crash of all, in s | 9.7 | 7.2 | 8.3 |
+
+So under load it does not even shorten a restart. Nodes and gateways no longer use it by default. The gateway was not measured.
