@@ -36,8 +36,8 @@ use_cache() {
     IFS= read -r classpath <"$cache/classpath"
     options+=("-XX:AOTCache=$file" -XX:+UseCompactObjectHeaders '-Xlog:aot*=off,cds*=off')
     options+=("-Djava.library.path=$cache" -Dcom.amazon.corretto.crypto.provider.useExternalLib=true)
-    # The profiles have all that was hot compiled at once, which a short command would only pay for.
-    [[ ${options[*]} != *TieredStopAtLevel=1* ]] || options+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
+    # The rehearsal uses only the quick compiler. Replaying its profiles would keep hot methods from the optimizing one for good.
+    options+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
 }
 
 # Takes $cache for this process to fill, and deletes the outdated ones. It fails if another has taken it.

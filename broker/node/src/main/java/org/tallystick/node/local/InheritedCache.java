@@ -11,6 +11,8 @@ public final class InheritedCache {
     private static final List<String> OPTIONS = List.of(
             "-XX:AOTCache=",
             "-XX:+UseCompactObjectHeaders",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-AOTReplayTraining",
             "-Xlog:aot",
             "-Djava.library.path=",
             "-Dcom.amazon.corretto.");
