@@ -59,7 +59,7 @@ or more makes a second cache, which doubles the time and the size.
 it starts. `ExactlyOnceTest` took 61 s of processor time, where it had taken 82 with neither the cache nor the changes in
 [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md).
 
-## The cache slows a loaded node
+## The cache slowed a loaded node
 
 Once the benchmark's nodes used the cache, six runs at 50,000 messages a second all saturated, at 70 µs a message where 39 were expected. With one commit on one calm machine at 25,000 a second, and the cache on, off and on again:
 
@@ -69,4 +69,5 @@ Once the benchmark's nodes used the cache, six runs at 50,000 messages a second 
 | Calm p99, in ms | 62 | 32 | 62 |
 | Publishers served after a crash of all, in s | 9.7 | 7.2 | 8.3 |
 
-So under load it does not even shorten a restart. Nodes and gateways no longer use it by default. The gateway was not measured.
+The first remedy kept the cache from nodes and gateways. Then the cause was found. The rehearsal runs only the quick compiler, and replaying its profiles keeps those methods from the optimizing one for good.
+SHA-256 of 1 KB took 713 ns without the cache, 4,500 to 9,000 with it, and 719 with the cache and `-XX:-AOTReplayTraining`. Every process that uses the cache now gets that option.

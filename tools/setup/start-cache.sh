@@ -27,9 +27,6 @@ has_large_heap() {
 # If $cache is complete, this changes $classpath and adds to $options for the command $1. A JVM that cannot use the cache starts
 # without it, and says nothing.
 use_cache() {
-    # With TALLY_CACHE_SERVERS=1 nodes and gateways start in half the time too. It is off, because a node then spends about 70% more
-    # CPU under load. Turn it on only for a light load. See journal/a-fast-start.md.
-    [[ -n ${TALLY_CACHE_SERVERS:-} || ! ${1:-} =~ ^(node|gateway|bench)$ ]] || return 0
     local file=$cache/classes.aot rivals="-Xshare|AOT|SharedArchive|ArchiveClasses" # Java refuses any of these beside a cache.
     ! has_large_heap "${1:-}" || file=$cache/large-heap.aot
     [[ -r $cache/classpath && -r $file && ! "${TALLY_JAVA_OPTS:-} ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-}" =~ $rivals ]] || return 0
@@ -58,7 +55,7 @@ fill_cache() {
 cache_command() {
     if [ $# -gt 1 ]; then
         echo "Usage: tally cache"
-        echo "Make the cache with which commands start faster. Run it again after an update of Tallystick or Java."
+        echo "Make the cache with which nodes, gateways and commands start faster. Run it again after an update of Tallystick or Java."
         [[ $2 = -h || $2 = --help ]] && exit 0 || exit 2
     fi
     if [[ ! -r $cache/classpath || ! -r $cache/classes.aot ]]; then
