@@ -94,14 +94,14 @@ WITH_LIES = ("crash", "freeze", "split", "rotate", "muddle")
 class Clerk:
     """Creates a topic and publishes to it, again and again. At the end each is read, exported, audited and verified."""
 
-    def __init__(self, rig: Rig) -> None:
-        self.rig, self.done = rig, threading.Event()
+    def __init__(self, rig: Rig, pause: int = 20) -> None:
+        self.rig, self.pause, self.done = rig, pause, threading.Event()
         self.codes: dict[str, int] = {}
         self.thread = threading.Thread(target=self.work, daemon=True)
         self.thread.start()
 
     def work(self) -> None:
-        while not self.done.wait(20 if self.codes else 0):
+        while not self.done.wait(self.pause if self.codes else 0):
             topic = f"clerk{len(self.codes)}"
             if not self.rig.tally("topic", "create", topic)[0]:
                 self.codes[topic] = self.rig.tally("publish", topic, "--receipts", topic, stdin=lines(topic, 20))[0]
