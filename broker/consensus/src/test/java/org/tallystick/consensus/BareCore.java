@@ -68,7 +68,8 @@ public final class BareCore implements Clock {
                 witnessed,
                 governance.subList(0, hasTopic ? 2 : 0),
                 List.of(),
-                JournalRecord.RecoveryStatus.NONE);
+                JournalRecord.RecoveryStatus.NONE,
+                JournalRecord.Starts.NONE);
         core = new Core(
                 env,
                 env.tuning().clockToleranceMillis(),
@@ -100,7 +101,10 @@ public final class BareCore implements Clock {
     /** The view starts at the next {@link #advance}. */
     public void enter(Partition partition, long view) {
         List.of(1, 2, 3, 4).forEach(this::hearSurveyFrom);
-        core.onNewView(partition, new NewView(view, partition.lock().leaf(), null, List.of()), 0, 0);
+        core.onNewView(
+                partition,
+                new NewView(view, partition.lock().leaf(), null, List.of()),
+                new NewView.KeysThrough(0, 0, 0));
     }
 
     public void advance() {
