@@ -243,3 +243,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |
 | [the-sixth-promise-check](the-sixth-promise-check.md) | The sixth promise check |
 | [the-seventh-promise-check](the-seventh-promise-check.md) | The seventh promise check |
+| [the-eighth-promise-check](the-eighth-promise-check.md) | The eighth promise check |
