@@ -28,8 +28,13 @@ Every run is listed, and none was repeated. Two to four went side by side, so th
 | cefe14ae | `combined steps=doze+rot+disk+orphan+bucket+beyond` | 80217 | 189,157 | 14 s | Held |
 | cefe14ae | `crashes` | 80217 | 176,697 | 17 s | Held |
 | cefe14ae | `disks`, `liars` | 80217 | | | **Not judged.** They were stopped after four minutes, to free their cores |
+| cefe14ae | `growth steps=widen+split+torn` | 80217 | 53,312 | 22 s | Held |
+| cefe14ae | `loss` | 80217 | 7,119 | 5 s | Held |
+| cefe14ae | `cold steps=unmount+torn+site+crash` | 80217 | 108,479 | 13 s | **Failed:** `COMMAND_FAILED(anchor)=1` |
 
-The failed run demanded that some node count a damaged object after `site`. A node that loses its disk with its store cannot know that it had any objects.
+`cold` ran `tally anchor` 49 s after the publish, and was told that no checkpoint covered the messages yet. One is due only after a minute, so the scenario asked too early. deploy.md does not mention that wait.
+
+The run with seed 80102 demanded that some node count a damaged object after `site`. A node that loses its disk with its store cannot know that it had any objects.
 The scenario now demands that only after `rot` and `bucket`.
 
 ## What the new scenarios needed
