@@ -33,6 +33,7 @@ Every run is listed, and none was repeated. Two to four went side by side, so th
 | cefe14ae | `cold steps=unmount+torn+site+crash` | 80217 | 108,479 | 13 s | **Failed:** `COMMAND_FAILED(anchor)=1` |
 
 `cold` ran `tally anchor` 49 s after the publish, and was told that no checkpoint covered the messages yet. One is due only after a minute, so the scenario asked too early. deploy.md does not mention that wait.
+The new scenarios now anchor no sooner than 75 s after the last such publish. They have not been run since.
 
 The run with seed 80102 demanded that some node count a damaged object after `site`. A node that loses its disk with its store cannot know that it had any objects.
 The scenario now demands that only after `rot` and `bucket`.

@@ -4,7 +4,7 @@ from pathlib import Path
 from time import sleep
 from typing import Any, Callable, Sequence
 from operators import await_acks, await_line, calm, lines, read_lines
-from rig import Rig, Verdict, F, QUORUM, replace
+from rig import Rig, Verdict, F, QUORUM, now, replace
 from scenarios import LIES, pick, with_liars
 from wander import STEPS, WITH_LIES, Clerk
 
@@ -381,7 +381,9 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
     for turn, step in enumerate(order):
         rig.mark("step", step)
         if turn == len(order) - 1:
-            clerk.done.set()  # An export of its last topic waits for a checkpoint, which takes a minute.
+            clerk.done.set()
+            clerk.thread.join()
+            covered_at = now() + 75  # `tally anchor` needs a checkpoint, which is due a minute after the publish.
         if lying:
             rig.lie([rig.random.choice(["tamper", "stale"]), rig.random.choice(LIES)] if step in LYING_STEPS else [])
         if step in RECOVERIES:
@@ -396,6 +398,7 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
     rig.lie([])
     for feature in features:
         feature.finish()
+    sleep(max(0.0, covered_at - now()))
     clerk.finish()
     calm(rig)
     return rig.finish()
