@@ -413,3 +413,19 @@ With the data in memory, `7179d021` is no faster than `fd4d0370`. They ran in tu
 `9ccd9f35` has waves, flat batches, the store's new layout and one frame for a wave. Its runs are in [performance.md](../docs/performance.md#on-one-machine).
 Of a node's 41 µs, the clients' thread took 9.2, the replica's 8.1, incoming data 6.1, votes 6.1, the disk 3.2, the store 2.2, outgoing data 2.1, clients' reads 1.3 and views 1.1.
 A node allocated 5.9 KB for a message, and the clients 31 KB. The stages took 0.3 ms to take in, 7.3 to propose, 3.5 to prepare, 1.3 to commit, 1.3 to certify and 0.9 to acknowledge.
+
+## The peak at `a8851c832`, on a busy host
+
+`peak` ran at 50,000 messages a second for 55 s, of which 25 were warm-up, in memory, with a tenth of the clients and shared checks. The commits took turns on 32 cores of an AMD EPYC of family 25, and no node used the start cache.
+
+| Three runs each | `fd4d0370` | `a8851c832` |
+|---|---|---|
+| p50 in ms | 130, 264 and 54 | 46, 24 and 36 |
+| p99 in ms | 4,880, 17,000 and 100 | 91, 47 and 70 |
+| Failed publishes | 0, 4,395 and 0 | None |
+| A node's CPU for a message, in µs | 50, 48 and 52 | 45, 45 and 48 |
+| The clients' CPU for a message, in µs | 149, 141 and 155 | 144, 142 and 150 |
+| Seconds that the cores waited for the host, where under 20 is calm | 253, 368 and 68 | 242, 20 and 132 |
+
+The host spoiled five of the six runs, so they replace no figure. The newer code had less delay in every pair, but its one calm run is worse than the 37 ms and 41 µs of `9ccd9f35` on another virtual machine.
+We do not know whether the machine or the code makes that difference. Running those two commits in turn would tell.

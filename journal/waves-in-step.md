@@ -51,7 +51,19 @@ Early syncs won in memory and lost on a disk. So the product packs and writes th
 and the frame has no header until then. An archive pass or a new segment in between makes the store begin the frame again.
 
 In `firehose`, on a busy host, the PREPAREs' sync then took 0.7 ms and not 1.3, and a bundle was certified after 9.0 ms and not 9.6. **The clients saw no gain in that run:** 20.9 and 38.0 against 20.6 and 36.2, with 6% more CPU in its six seconds.
-Steps of 48 KiB were no better. This form has not been timed in `peak` or on a disk. `power-cuts.yaml` ran once with it, on a disk, and the checker found no violation in 291,834 messages.
+Steps of 48 KiB were no better. This form has not been timed on a disk. `power-cuts.yaml` ran once with it, on a disk, and the checker found no violation in 291,834 messages.
+
+`89edb0f05` then ran `peak` for 50 s, in turn with a copy that does not write ahead. [The start cache](a-fast-start.md) had slowed the nodes of both, so **all six runs were overloaded, and the question is still open.**
+The mechanism stays, because the sync was shorter and the median lower in every pair. The runs should be repeated, and it should go if clients then gain nothing.
+
+| Three runs each | Without | Writing ahead |
+|---|---|---|
+| p50 in ms | 2,180, 281 and 272 | 1,450, 130 and 189 |
+| p99 in s | 13, 18.2 and unbounded | Unbounded, 0.3 and 7.4 |
+| Failed publishes | 0, 8,390 and 13,023 | 67,423, 0 and 0 |
+| The median sync in ms | 2.8, 2.5 and 3.0 | 1.1, 0.9 and 1.1 |
+| Messages for a CPU second | 2,152, 2,031 and 1,958 | 1,995, 2,062 and 2,026 |
+| Seconds that the cores waited for the host, where under 20 is calm | 269, 3 and 31 | 265, 2 and 8 |
 
 ## Other things that were tried
 

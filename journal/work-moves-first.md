@@ -32,7 +32,7 @@ Pinned nodes on an idle machine of 32 cores, 25,000 messages a second in memory,
 
 In both runs two more members froze 4 s after the first had woken. It had not caught up, the quorum needed it, and all stood still for 1.3 s.
 
-**The gain is not confirmed by alternating runs.** The one attempt met an overloaded host: its cores waited 470 to 2,100 s in a call, where under 20 is usual.
+The first attempt at alternating runs met an overloaded host: its cores waited 470 to 2,100 s in a call, where under 20 is usual.
 
 | In this order | Before | Now | Before | Now |
 |---|---|---|---|---|
@@ -40,6 +40,20 @@ In both runs two more members froze 4 s after the first had woken. It had not ca
 | The slowest message with one frozen, and with two | 1,003; 626 | 481; 382 | 378; 1,064 | 2,088; 7,372 |
 
 A run with 42,000 partitions on that host was behind before its first fault, and 460,000 publishes timed out. No run had a violation.
+
+**On a calm host, the new code had the shorter freezes in every pair.** `pause` ran pinned at 25,000 a second for 44 s. One member froze at 24 s and two at 32 s, each time for 3 s, and all were killed at 40 s.
+Only the second pair shows healthy nodes, since [the start cache](a-fast-start.md) slowed those of the other two.
+
+| Before (`89edb0f05`); after (`e8ca02b02`) | With the cache | Without | With the cache |
+|---|---|---|---|
+| The calm p99, ms | 72; 62 | 27; 32 | 76; 62 |
+| The slowest message with one frozen, ms | 386; 375 | 451; 235 | 393; 329 |
+| Others' p99 meanwhile, ms | 181; 138 | 196; 74 | 184; 122 |
+| The slowest message with two frozen, ms | 6,092; 754 | 478; 260 | 2,236; 649 |
+| Resumed after all were killed, s | 8.6; 9.7 | 7.9; 7.2 | 10.8; 8.3 |
+| Seconds that the cores waited for the host | 16; 4 | 5; 1 | 3; 1 |
+
+No run had a violation or a failed publish. In the very first, the backlog lasted into the crash, and a message took 13.5 s.
 
 ## The other workloads
 
