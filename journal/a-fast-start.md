@@ -71,3 +71,12 @@ Once the benchmark's nodes used the cache, six runs at 50,000 messages a second 
 
 The first remedy kept the cache from nodes and gateways. Then the cause was found. The rehearsal runs only the quick compiler, and replaying its profiles keeps those methods from the optimizing one for good.
 SHA-256 of 1 KB took 713 ns without the cache, 4,500 to 9,000 with it, and 719 with the cache and `-XX:-AOTReplayTraining`. Every process that uses the cache now gets that option.
+
+Real nodes confirm the remedy. `45ee5546f` ran `peak` at 25,000 a second for 18 s, of which 11 were warm-up, in memory, with 3% of the clients and shared checks. A crash of all was not timed again.
+
+| Three runs each, in turn | Off | On |
+|---|---|---|
+| The `data-in` thread, in µs a message | 9.3, 8.8 and 8.9 | 10.2, 8.4 and 8.2 |
+| p99, in ms | 32, 28 and 30 | 59, 28 and 26 |
+| Messages for a CPU second | 2,002, 2,174 and 2,109 | 1,820, 2,281 and 2,315 |
+| Seconds that the cores waited for the host, where under 20 is calm | 94, 6 and 28 | 47, 5 and 1 |
