@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.storage.history.HeightSet;
+import org.tallystick.storage.state.LogBranch;
 
 /**
  * Lists one partition after another. It deletes the segments below the certified trim point, and has those refilled that are missing.
@@ -37,6 +38,7 @@ final class ColdAudit {
         if (left.isEmpty()) {
             left.addAll(parts.partitions());
             pauseMillis = parts.settings().auditMillis() / (left.size() + 1);
+            starts.renewGovernance();
         }
         boolean isWhole = left.isEmpty() || audit(left.remove());
         if (left.isEmpty()) {
@@ -74,11 +76,15 @@ final class ColdAudit {
         long head = parts.store().height(partition);
         long trimmed = parts.store().startHeight(partition);
         long trimmedMillis = parts.store().localLog().startMillis(partition);
-        int recovery = parts.store().localLog().branch(partition).recovery();
+        LogBranch branch = parts.store().localLog().branch(partition);
+        // A restored folder may be on a branch that a recovery gave up, whose trim point says nothing about the true
+        // log.
+        Predicate<SegmentName> isJudged =
+                name -> branch.isKept() && name.recovery() <= branch.enacted().number();
         // A quiet log may never reach the heights of a branch that it gave up. Its own later batches are never older
         // than its trim point.
-        Predicate<SegmentName> isExpired = name ->
-                name.lastHeight() <= trimmed || (name.recovery() < recovery && name.lastMillis() < trimmedMillis);
+        Predicate<SegmentName> isExpired = isJudged.and(name -> name.lastHeight() <= trimmed
+                || (name.recovery() < branch.recovery() && name.lastMillis() < trimmedMillis));
         var named = new HeightSet();
         boolean isStartKept = false;
         SegmentName last = null;

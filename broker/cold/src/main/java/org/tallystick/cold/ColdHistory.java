@@ -12,7 +12,9 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.MoverLane.Mover;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
 
@@ -64,6 +66,30 @@ public final class ColdHistory implements AutoCloseable {
             onAnswer.accept(parts.bucket().resumePoint(partition).orElse(null));
         } catch (IOException reported) {
             onFailure.run();
+        }
+    }
+
+    /**
+     * True if the log should begin at this verified trim point of a peer's, which it has sent in place of a repair. That is for a restored
+     * folder that took no part in a recovery: the checkpoint which it would have caught up with is lost, and nobody has what it lacks.
+     * Only a later trim point under its own seal allows it, or a liar could turn one rotten block into the loss of all around it.
+     */
+    public boolean shouldBeginAt(LogStart start) {
+        int partition = start.trim().partition();
+        Store store = parts.store();
+        try {
+            if (store.localLog().branch(partition).enacted().number() == 0
+                    || start.snapshot().height() <= store.startHeight(partition)
+                    || store.read(partition, start.snapshot().height(), 1)
+                            .filter(own -> start.isFollowedBy(own.first()))
+                            .isEmpty()) {
+                return false;
+            }
+            List<String> later = parts.bucket().startsAfter(partition, StartName.ofOwn(store, partition));
+            return !later.isEmpty()
+                    && parts.bucket().start(partition, later.getLast()).isPresent();
+        } catch (IOException | DamagedHistoryException askedAgainLater) {
+            return false;
         }
     }
 

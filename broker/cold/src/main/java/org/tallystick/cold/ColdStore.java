@@ -1,12 +1,10 @@
 package org.tallystick.cold;
 
 import java.io.IOException;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
-import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.consensus.durable.Journal;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
 
@@ -18,9 +16,18 @@ public record ColdStore(ObjectStore objects, Seal seal, ColdSettings settings) i
                 .readOnFrom(new ColdLog(new NodeBucket(this, seat, new ColdCounters(_ -> {})), store, settings));
     }
 
-    /** For a recovery, after {@link #serveReadsOf}. See {@link LaterStarts#find}. */
-    public IntFunction<Optional<SuppliedRange>> laterStartsOf(Store store, Seat seat, Consumer<String> notes) {
-        return new LaterStarts(store, new NodeBucket(this, seat, new ColdCounters(_ -> {})), seat, notes)::find;
+    /**
+     * For a recovery, after {@link #serveReadsOf}. See {@link BackupUpdate}. Open the store anew to see the result. An outage is only
+     * noted, since a folder that is no backup needs none of this.
+     */
+    public void updateBackup(Store store, Journal journal, Seat seat, Consumer<String> notes) {
+        try {
+            new BackupUpdate(store, journal, new NodeBucket(this, seat, new ColdCounters(_ -> {})), seat.roster())
+                    .run();
+        } catch (IOException e) {
+            notes.accept("Cold history cannot be read (" + e.getMessage()
+                    + "). If this data folder is from a backup, run this command again once it can, before you go on.");
+        }
     }
 
     /** Tries all that the node will do with the store, on an object of its own. It leaves nothing behind. */

@@ -18,7 +18,9 @@ import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Seat;
 
 /** One node's part of an object store. Names only say where to look, and contents are returned only if sealed. Thread-safe. */
@@ -148,7 +150,7 @@ final class NodeBucket {
         return request(() -> objects.list(folder, folder + name, KEYS_PER_LISTING)).stream()
                 .filter(key -> key.startsWith(folder))
                 .map(key -> key.substring(folder.length()))
-                .filter(StartName.FORM.asMatchPredicate())
+                .filter(listed -> StartName.FORM.matcher(listed).matches() && listed.compareTo(name) > 0)
                 .toList();
     }
 
@@ -164,6 +166,20 @@ final class NodeBucket {
 
     void deleteStart(int partition, String name) throws IOException {
         delete(startFolderOf(partition) + name);
+    }
+
+    void putGovernance(CertifiedRange range) throws IOException {
+        String key = governanceKeyOf(range.first().height() - 1);
+        store(key, seal.close(key, range.encode()));
+    }
+
+    /** Empty if there is no good one that begins just there. */
+    Optional<CertifiedRange> governanceAfter(long height) throws IOException {
+        return sealed(
+                Catalog.GOVERNANCE_PARTITION,
+                "the range after height " + height,
+                governanceKeyOf(height),
+                CertifiedRange::read);
     }
 
     /** The stamp names the key that seals, so that a node with another key stops short of taking every object for damaged. */
@@ -218,7 +234,11 @@ final class NodeBucket {
         }
     }
 
-    IOException failed(IOException failure) {
+    IOException notGivenBack() {
+        return failed(new IOException("The store does not give back what it has just been given"));
+    }
+
+    private IOException failed(IOException failure) {
         if (!isClosed) {
             counters.onFailure(failure);
         }
@@ -257,6 +277,10 @@ final class NodeBucket {
 
     private String startFolderOf(int partition) {
         return prefix + "starts/" + HexFormat.of().toHexDigits(partition) + "/";
+    }
+
+    private String governanceKeyOf(long afterHeight) {
+        return prefix + "governance/" + HexFormat.of().toHexDigits(afterHeight);
     }
 
     private String stampFolder() {

@@ -80,7 +80,7 @@ final class SegmentReleaser {
         if (cut.draft() == null) {
             dueAtMillis = Math.min(dueAtMillis, now.millis() + parts.settings().uploadMillis());
         } else if (!releaseIfWhole(parts.bucket().put(cut.draft()))) {
-            throw parts.bucket().failed(new IOException("The store does not give back what it has just been given"));
+            throw parts.bucket().notGivenBack();
         }
         return cut.lastHeight();
     }

@@ -1,5 +1,7 @@
 package org.tallystick.cold;
 
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.governance.Catalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -11,15 +13,42 @@ import org.tallystick.storage.Store;
 
 /**
  * Keeps a partition's certified trim point in the object store, from before the first segment is deleted there. A backup of the data
- * folder has an older one, and could otherwise prove to nobody that the log may begin with what is left (P1). See {@link LaterStarts}.
+ * folder has an older one, and could otherwise prove to nobody that the log may begin with what is left (P1). See {@link BackupUpdate}.
  */
 final class StartKeeper {
     private final Store store;
     private final NodeBucket bucket;
+    private final GovernanceCopy governance;
+    private int keptEpoch;
 
     StartKeeper(Store store, NodeBucket bucket) {
         this.store = store;
         this.bucket = bucket;
+        governance = new GovernanceCopy(store, bucket);
+    }
+
+    /** Once in each round, since the store may have lost it. */
+    void renewGovernance() throws IOException {
+        keptEpoch = 0;
+        try {
+            keepGovernanceUpTo(governance.epochOfLog());
+        } catch (DamagedHistoryException awaitsRepair) {
+            // No trim point of a later epoch is stored until then.
+        }
+    }
+
+    private boolean keepsEpochOf(BatchHeader trim) throws IOException {
+        if (store.height(Catalog.GOVERNANCE_PARTITION) >= trim.governanceHeight()) {
+            keepGovernanceUpTo(trim.epoch());
+        }
+        return keptEpoch >= trim.epoch();
+    }
+
+    private void keepGovernanceUpTo(int epoch) throws IOException {
+        if (epoch > keptEpoch) {
+            governance.keepUpTo(epoch);
+            keptEpoch = epoch;
+        }
     }
 
     /** A start holds batches and names publishers, so it must follow the trim point even when no segment is left to delete. */
@@ -39,10 +68,10 @@ final class StartKeeper {
             start = store.logStart(partition);
             proof = start.flatMap(own ->
                     store.read(partition, own.snapshot().height(), 1).map(range -> new SuppliedRange(own, range)));
+            if (proof.isEmpty() || !keepsEpochOf(start.orElseThrow().trim().batch().header())) {
+                return 0;
+            }
         } catch (DamagedHistoryException awaitsRepair) {
-            return 0;
-        }
-        if (proof.isEmpty()) {
             return 0;
         }
         ChainHead head = start.orElseThrow().snapshot().head();
@@ -50,7 +79,7 @@ final class StartKeeper {
         if (bucket.start(partition, name).isEmpty()) {
             bucket.putStart(partition, name, proof.get());
             if (bucket.start(partition, name).isEmpty()) {
-                throw bucket.failed(new IOException("The store does not give back what it has just been given"));
+                throw bucket.notGivenBack();
             }
         }
         for (String older : namesBefore(partition, name)) {

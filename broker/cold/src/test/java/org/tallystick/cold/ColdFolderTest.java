@@ -159,6 +159,25 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aFolderOfALostBranchDeletesNothingThatWasLoggedSinceTheRecovery() throws IOException {
+        log.publish(300, 1000);
+        log.recover();
+        grow(3, Retention.DEFAULT);
+        goCold();
+        List<String> segments = objects.segments();
+
+        log.close();
+        log = new PeersLog(folder.resolve("lost"));
+        log.publish(300, 1000);
+        log.publish(100, 999);
+        restartOn("restored", ColdNode.SEAL);
+        grow(4, new Retention(Retention.UNLIMITED, 500_000));
+
+        assertThat(node.store.startHeight(PARTITION)).isGreaterThan(600);
+        assertThat(objects.segments()).containsAll(segments);
+    }
+
+    @Test
     void noSegmentIsDeletedUntilItsTrimPointHasBeenReadBack() {
         grow(4, Retention.DEFAULT);
         goCold();
@@ -175,13 +194,12 @@ class ColdFolderTest extends ColdHistoryContract {
 
     @Test
     void anOutageDoesNotStopARecoveryAndIsNotedOnce() {
+        grow(1, Retention.DEFAULT);
         var notes = new ArrayList<String>();
-        var starts = new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
-                .laterStartsOf(node.store, log.seat(), notes::add);
         objects.isDown = true;
 
-        assertThat(starts.apply(PARTITION)).isEmpty();
-        assertThat(starts.apply(PARTITION + 1)).isEmpty();
+        new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
+                .updateBackup(node.store, node.store, log.seat(), notes::add);
 
         assertThat(notes).singleElement().asString().contains("it is down", "run this command again");
     }

@@ -95,6 +95,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
@@ -409,6 +410,11 @@ public final class Replica {
 
     public ResumePoints resumePoints() {
         return catchUp.resumePoints();
+    }
+
+    /** A verified trim point, which the stored log is known to pass through. */
+    public void onOwnTrimPoint(LogStart start) {
+        core.onOwnTrimPoint(start);
     }
 
     /** Evidence that a client has brought, or that this node kept before its start. */

@@ -168,6 +168,7 @@ class CoreWallTest {
                         "backNoMoreThan",
                         "certify",
                         "skipTo",
+                        "trimTo",
                         "learnMarks",
                         "releaseUnbackedBeyond",
                         "chargeBackedBeyond",

@@ -215,11 +215,7 @@ final class LeakedKeys {
                 (_, _, arguments) ->
                         Optional.ofNullable(replayed.logs().get(arguments[0])).map(List::getLast));
         RecoveryImport into = new StoppedReplica(
-                        new Seat(exchange.roster, GROUP, member),
-                        replayed.state(),
-                        journal::addAll,
-                        history,
-                        _ -> Optional.empty())
+                        new Seat(exchange.roster, GROUP, member), replayed.state(), journal::addAll, history)
                 .enact(new ApprovedRecovery(outcome.plan(), approvals), outcome.bases());
         for (var pass : into.passes()) {
             for (SuppliedRange range : supplied) {

@@ -102,8 +102,7 @@ class LostDecisionsTest {
                 JournalRecord.RecoveryStatus.NONE,
                 JournalRecord.Starts.settledUpTo(1));
         int member = SURVIVORS.getFirst();
-        var stopped = new StoppedReplica(
-                new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory(), _ -> Optional.empty());
+        var stopped = new StoppedReplica(new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory());
         var planner = new RecoveryPlanner(group.roster, 0, 1);
 
         planner.addReport(member, stopped.report(1, group.signingKeyOf(member), group.wallMillis()));
@@ -133,8 +132,7 @@ class LostDecisionsTest {
                 JournalRecord.RecoveryStatus.NONE,
                 JournalRecord.Starts.settledUpTo(1));
         int member = SURVIVORS.getFirst();
-        var stopped = new StoppedReplica(
-                new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory(), _ -> Optional.empty());
+        var stopped = new StoppedReplica(new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory());
         RecoveryPlanner planner = plannerWith(Map.of());
         damaged.add(PARTITION);
 

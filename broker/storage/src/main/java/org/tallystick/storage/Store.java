@@ -271,6 +271,11 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     @Override
+    public Optional<CertifiedCheckpoint> ownCheckpoint(int partition) {
+        return historyProofs.ownCheckpoint(partition);
+    }
+
+    @Override
     public Optional<LogStart> logStart(int partition) {
         return historyProofs.logStart(partition);
     }

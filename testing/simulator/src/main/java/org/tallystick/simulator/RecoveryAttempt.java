@@ -55,6 +55,7 @@ final class RecoveryAttempt {
     private @Nullable ApprovedRecovery approved;
     private int signedInEpoch;
     private boolean losesDecisions;
+    private boolean isSupplied = true;
 
     RecoveryAttempt(SimulatedExchange group, int number) {
         this.group = group;
@@ -76,6 +77,7 @@ final class RecoveryAttempt {
     void report(SimulatedMachine machine) {
         world.trace(machine, () -> "reports for recovery " + number);
         machine.storage().keep(roster());
+        machine.updateFromColdHistory(false);
         long nowMillis = machine.clock().dateMillis();
         int member = machine.member();
         reports.put(
@@ -276,11 +278,17 @@ final class RecoveryAttempt {
                         + e.getMessage());
     }
 
+    /** Operators supply only if the plan lacks something. Here they otherwise always do. */
+    void supplyNothing() {
+        isSupplied = false;
+    }
+
     private void supply(SimulatedMachine machine) {
-        if (machine.isHonest() || dice.nextBoolean()) {
+        if (isSupplied && (machine.isHonest() || dice.nextBoolean())) {
             RecoveryPlanner planner = plannerWithReports();
             var ranges = new ArrayList<SuppliedRange>();
             machine.storage().keep(roster());
+            machine.updateFromColdHistory(true);
             supplied.put(machine.member(), onStopped(machine, replica -> {
                 replica.supply(planner, ranges::add);
                 return ranges;
@@ -296,6 +304,7 @@ final class RecoveryAttempt {
                 boolean wasRunning = machine.isRunning();
                 var ranges = new ArrayList<SuppliedRange>();
                 machine.storage().keep(roster());
+                machine.updateFromColdHistory(false);
                 governanceCopies.merge(
                         member,
                         onStopped(machine, replica -> {

@@ -1,16 +1,25 @@
 package org.tallystick.simulator;
 
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Proposal;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.cold.ColdSettings;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedStorage;
@@ -18,21 +27,21 @@ import org.tallystick.simulator.world.Milestone;
 
 /** A topic is trimmed after the data folders were backed up, so the object stores have deleted what the backups begin with. */
 class BackupWithColdHistoryTest extends SevenMemberStory {
-    private static final int MESSAGE_BYTES = 4000;
     private static final int RETAINED_MESSAGES = 30;
+    private static final long CHECKPOINT_MICROS = 65 * SECOND;
 
     private final List<SimulatedMachine> all = exchange.machines();
-    private final Topic topic =
-            topicOf("bounded", 1, new Retention(Retention.UNLIMITED, RETAINED_MESSAGES * MESSAGE_BYTES));
     private final List<String> sent = new ArrayList<>();
-    private final List<SimulatedStorage.Backup> backups;
-    private final int backedUp;
+    private final Map<SimulatedMachine, SimulatedStorage.Backup> backups = new HashMap<>();
+    private int backedUp;
+    private int messageBytes = 4000;
+    private Topic topic = boundedTopic("bounded");
+    private final int partition = topic.partitionId(0);
 
     BackupWithColdHistoryTest() {
         super(machine -> machine.storage().useColdHistory(new ColdSettings(100, 200, 8 * Limits.KIB, 1000, 0, 1)));
         publishAndCool(RETAINED_MESSAGES + 10);
-        backups = all.stream().map(machine -> machine.storage().backUp()).toList();
-        backedUp = sent.size();
+        backUp(all);
     }
 
     /** One backup supplies the log. Three are its floor, and serve it once they run. Seven need nothing of each other. */
@@ -68,7 +77,8 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     void oneRestoredNodeCatchesUpFromItsPeers() {
         publishAndCool(RETAINED_MESSAGES / 2);
         member(INSURER).kill();
-        assertThat(member(INSURER).storage().rollBackTo(backups.get(INSURER))).isTrue();
+        assertThat(member(INSURER).storage().rollBackTo(backupOf(member(INSURER))))
+                .isTrue();
 
         member(INSURER).start();
 
@@ -77,14 +87,181 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(member(INSURER).knowsOfDamage()).isFalse();
     }
 
+    /** With three backups no report reaches beyond the floor, so nobody is asked to supply. */
+    @Test
+    void expiredBackupsThatAreTheFloorNeedNoSupply() {
+        publishAndCool(RETAINED_MESSAGES + 10);
+        int expired = firstUnexpired();
+
+        recover(all.subList(0, 3), all, RecoveryAttempt::supplyNothing);
+
+        publishAndCool(1);
+        assertThat(readOnlyAt(INSURER).nextOffset(0)).isGreaterThan(expired);
+    }
+
+    @Test
+    void backupsThatEndAtTheTrimPointGoOnFromThere() {
+        long head = publishOneThatAwaitsItsCheckpoint();
+        backUp(all);
+        exchange.runUntil(() -> member(CUSTOMS).height(partition) > head);
+        publishUntilTrimmedTo(head);
+
+        recoverFromBackups(7);
+
+        assertThatEachIsWholeAndNeeded(all.subList(0, 5));
+    }
+
+    @Test
+    void aLockAboveABackupThatEndsAtTheTrimPointIsKept() {
+        long head = publishOneThatAwaitsItsCheckpoint();
+        SimulatedMachine late = member(INSURER);
+        exchange.network().block((_, to, message) -> to.equals(late) && message instanceof HistoryReply);
+        Runnable hurry = exchange.network()
+                .delay(2 * SECOND, (_, to, message) -> to.equals(late) && VoteFilter.carries(message, Phase.ATTEST));
+        // The checkpoint and a message are then locked together.
+        Runnable hurryVotes = exchange.network().delay(SECOND / 10, (_, _, message) -> message instanceof Envelope);
+        Set<Proposal> proposals = messagesFrom(exchange.leaderOf(partition), Proposal.class);
+        exchange.runUntil(() -> !proposals.isEmpty());
+        publishInTurn(1);
+        hurryVotes.run();
+        assertThat(late.height(partition)).isEqualTo(head);
+        backUp(List.of(late));
+        exchange.runUntil(() -> late.height(partition) == head + 2);
+        exchange.network().heal();
+        hurry.run();
+        publishUntilTrimmedTo(head);
+
+        recover(List.of(late), all, _ -> {});
+
+        assertThat(readOnlyAt(CUSTOMS).texts()).containsExactly(sent.getLast());
+    }
+
+    /** Their own trim points lie within their logs, or beyond all that the recovery keeps. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, RETAINED_MESSAGES})
+    void restoredNodesThatOnlyFollowTheRecoveryBeginWhereTheirPeersDo(int trimmedFurtherBy) {
+        // Its later backup shows the two that theirs are old.
+        publishAndWait("after the first backups");
+        backUp(members(CUSTOMS));
+        publishAndCool(RETAINED_MESSAGES / 2);
+        Runnable putBack =
+                Objects.requireNonNull(member(CUSTOMS).storage().bucket()).backUp();
+        publishAndCool(trimmedFurtherBy);
+
+        recover(members(CUSTOMS, WEST_BANK, INSURER), all.subList(0, 5), _ -> putBack.run());
+
+        assertThatEachIsWholeAndNeeded(members(CUSTOMS, NORTH_PORT, SOUTH_PORT, WEST_BANK, INSURER));
+    }
+
+    @Test
+    void backupsThatHaveAllExpiredGoOnBesideALaterOneThatHasNot() {
+        publishAndCool(RETAINED_MESSAGES / 2);
+        backUp(members(CUSTOMS));
+        Runnable putBack =
+                Objects.requireNonNull(member(CUSTOMS).storage().bucket()).backUp();
+        publishAndCool(RETAINED_MESSAGES - 8);
+
+        recover(all.subList(0, 4), all, _ -> putBack.run());
+
+        assertThat(all).allMatch(machine -> machine.store().logStart(partition).isPresent());
+        SubscriberApp reader = exchange.subscriberAt(NORTH_PORT, topic);
+        exchange.runUntil(() -> reader.texts().contains(sent.getLast()));
+        assertThatEachIsWholeAndNeeded(all.subList(0, 5));
+    }
+
+    /** The stored trim point is then of a later epoch than any backup has reached. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aChangeOfTheRosterSinceTheBackupsIsKept(int restored) {
+        rotateKeysOf(NORTH_PORT);
+        publishAndCool(RETAINED_MESSAGES / 2);
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), backedUp));
+
+        recoverFromBackups(restored);
+
+        assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
+        assertThatTrimmingGoesOn();
+    }
+
+    /** The checkpoint that proves the stored trim point is lost, and so can anchor nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void batchesThatRetiredKeysHaveCertifiedAreKept(int restored) {
+        // The log must be longer than a range, whose last certificate covers it all.
+        messageBytes = 150_000;
+        topic = boundedTopic("large");
+        sent.clear();
+        publishAndCool(RETAINED_MESSAGES + 10);
+        rotateKeysOf(NORTH_PORT, SOUTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK);
+        publishAndCool(1);
+        backUp(all);
+        publishAndCool(RETAINED_MESSAGES / 2);
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), backedUp));
+
+        recoverFromBackups(restored);
+
+        assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
+    }
+
+    private Topic boundedTopic(String name) {
+        return topicOf(name, 1, new Retention(Retention.UNLIMITED, (long) RETAINED_MESSAGES * messageBytes));
+    }
+
+    private void backUp(List<SimulatedMachine> machines) {
+        machines.forEach(machine -> backups.put(machine, machine.storage().backUp()));
+        backedUp = sent.size();
+    }
+
+    private SimulatedStorage.Backup backupOf(SimulatedMachine machine) {
+        return Objects.requireNonNull(backups.get(machine));
+    }
+
+    private void rotateKeysOf(int... seats) {
+        var members = new RandomRosterChanges(exchange, false);
+        for (int seat : seats) {
+            members.change(seat, false, _ -> {});
+            exchange.runUntil(members::isDoneEverywhere);
+        }
+    }
+
+    /** Returns its height. */
+    private long publishOneThatAwaitsItsCheckpoint() {
+        exchange.runFor(CHECKPOINT_MICROS);
+        publishInTurn(1);
+        return member(CUSTOMS).height(partition);
+    }
+
+    private void publishUntilTrimmedTo(long height) {
+        while (exchange.context().messageRecord().trimmedHeights(partition) < height) {
+            publishInTurn(1);
+        }
+        assertThat(exchange.context().messageRecord().trimmedHeights(partition)).isEqualTo(height);
+        exchange.runFor(10 * SECOND);
+    }
+
+    /** With the other two down, a checkpoint takes the vote of each of these five. */
+    private void assertThatEachIsWholeAndNeeded(List<SimulatedMachine> five) {
+        exchange.runUntil(() -> all.stream().allMatch(SimulatedMachine::isVoting));
+        all.stream().filter(machine -> !five.contains(machine)).forEach(SimulatedMachine::kill);
+        publishInTurn(1);
+        exchange.runUntil(() ->
+                exchange.context().messageRecord().log(partition).getLast().isCheckpoint());
+        exchange.runFor(10 * SECOND);
+        assertThat(five).noneMatch(SimulatedMachine::knowsOfDamage);
+    }
+
     private void publishAndCool(int count) {
+        publishInTurn(count);
+        exchange.runFor(10 * SECOND);
+    }
+
+    private void publishInTurn(int count) {
         var publisher = exchange.publisherAt(CUSTOMS, true);
         for (int i = 0; i < count; i++) {
             sent.add("message of " + nowMicros());
-            exchange.runUntil(publisher.publish(topic, 0, sent.getLast(), MESSAGE_BYTES)::isAcknowledged);
+            exchange.runUntil(publisher.publish(topic, 0, sent.getLast(), messageBytes)::isAcknowledged);
             exchange.runFor(SECOND / 4);
         }
-        exchange.runFor(10 * SECOND);
     }
 
     private int firstUnexpired() {
@@ -92,16 +269,26 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     }
 
     private void recoverFromBackups(int restored) {
+        recover(all.subList(0, restored), all, _ -> {});
+    }
+
+    private void recover(
+            List<SimulatedMachine> restored,
+            List<SimulatedMachine> takingPart,
+            Consumer<RecoveryAttempt> beforeReports) {
         assertHappened(Milestone.COLD_SEGMENT_EXPIRED);
         // They would send the lost messages again.
         exchange.dismissApps();
         all.forEach(SimulatedMachine::cutPower);
-        all.subList(0, restored).forEach(machine -> machine.storage().loseAllSince(backups.get(machine.member())));
-        all.subList(restored, all.size()).forEach(machine -> machine.storage().loseAll());
+        restored.forEach(machine -> machine.storage().loseAllSince(backupOf(machine)));
+        all.stream()
+                .filter(machine -> !restored.contains(machine))
+                .forEach(machine -> machine.storage().loseAll());
         var attempt = new RecoveryAttempt(exchange, 1);
-        all.forEach(attempt::report);
+        beforeReports.accept(attempt);
+        takingPart.forEach(attempt::report);
         assertThat(attempt.plan(true)).isTrue();
-        all.forEach(attempt::enact);
+        takingPart.forEach(attempt::enact);
         attempt.onEnactedEverywhere();
         all.forEach(SimulatedMachine::start);
         sent.subList(backedUp, sent.size()).clear();

@@ -210,6 +210,10 @@ public final class Core {
         partition.learnMarks(summary);
     }
 
+    public void onOwnTrimPoint(LogStart start) {
+        partitions.ifHosted(start.trim().partition(), partition -> partition.trimTo(start));
+    }
+
     /** A group that does not order the governance log takes it from such ranges. Any other range is ignored. */
     public void onGovernanceRange(CertifiedRange range) {
         if (follower != null) {

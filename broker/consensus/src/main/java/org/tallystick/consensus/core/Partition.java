@@ -404,6 +404,12 @@ public final class Partition {
         hasFinishedSlots = true;
     }
 
+    void trimTo(LogStart start) {
+        if (chain.trimTo(start.snapshot())) {
+            record(new JournalRecord.Skipped(start));
+        }
+    }
+
     void learnMarks(LogSummary fuller) {
         chain.learnMarks(fuller);
         markChanged();

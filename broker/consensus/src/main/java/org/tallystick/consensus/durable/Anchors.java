@@ -1,5 +1,7 @@
 package org.tallystick.consensus.durable;
 
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -73,19 +75,24 @@ public final class Anchors {
         if (roster.epoch() - header.epoch() <= maxFaulty || surelyInUse(roster, header, certificate) > maxFaulty) {
             return null;
         }
+        return anchorBy(history.checkpoint(header.partition()), certificate)
+                .or(() -> anchorBy(history.ownCheckpoint(header.partition()), certificate))
+                .orElse(null);
+    }
+
+    private Optional<Anchor> anchorBy(Optional<CertifiedCheckpoint> checkpoint, QuorumProof certificate) {
         long height = certificate.leaf().height();
-        return history.checkpoint(header.partition())
+        return checkpoint
                 .filter(latest -> height <= latest.checkpoint().here().height())
                 .filter(latest -> mayAnchor(latest.batch().certificate(), certificate))
                 .flatMap(latest -> history.proveHistory(
-                                header.partition(),
+                                latest.partition(),
                                 height,
                                 latest.checkpoint().here().height())
                         // After a jump the checkpoint is a peer's, and a recovery may have lost it.
                         .filter(path -> path.rootFrom(certificate.leaf().batchHash())
                                 .equals(latest.checkpoint().here().historyRoot()))
-                        .map(path -> new Anchor(path, latest)))
-                .orElse(null);
+                        .map(path -> new Anchor(path, latest)));
     }
 
     /**

@@ -42,6 +42,11 @@ public interface History {
     /** The latest checkpoint. Batches up to the height of its {@code start} cannot be read. */
     Optional<CertifiedCheckpoint> checkpoint(int partition);
 
+    /** The latest checkpoint in this log. It is another only after a jump, while the proof of the trim point is not among its batches. */
+    default Optional<CertifiedCheckpoint> ownCheckpoint(int partition) {
+        return checkpoint(partition);
+    }
+
     /** The trim point's height, without a wait for the disk: 0 while nothing is trimmed. */
     long startHeight(int partition);
 

@@ -5,10 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Anchors;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -49,21 +47,13 @@ public final class StoppedReplica {
     private final long counter;
     private final Journal journal;
     private final History history;
-    private final IntFunction<Optional<SuppliedRange>> laterStarts;
     private final Anchors anchors;
     private final List<Batch> governance;
 
     /** Those that its group orders. */
     private final List<RecoveredPartition> partitions;
 
-    /** @param laterStarts by partition, where its log now begins, if cold history has expired since this disk was backed up */
-    public StoppedReplica(
-            Seat seat,
-            RecoveredState recovered,
-            Journal journal,
-            History history,
-            IntFunction<Optional<SuppliedRange>> laterStarts) {
-        this.laterStarts = laterStarts;
+    public StoppedReplica(Seat seat, RecoveredState recovered, Journal journal, History history) {
         this.seat = seat;
         this.journal = journal;
         this.history = history;
@@ -204,11 +194,7 @@ public final class StoppedReplica {
                 out.accept(new SuppliedRange(null, last));
             }
         }
-        var later = laterStarts
-                .apply(partition)
-                .filter(first -> first.range().last().height() > floor);
-        later.ifPresent(out);
-        for (long height = later.isEmpty() ? floor : later.get().range().last().height(); height < end; ) {
+        for (long height = floor; height < end; ) {
             LogStart start = height < history.startHeight(partition)
                     ? history.logStart(partition).orElseThrow()
                     : null;
@@ -241,11 +227,6 @@ public final class StoppedReplica {
         for (RecoveredPartition stored : partitions) {
             heads.put(stored.partition(), headOf(stored));
             requireKept(stored, bases);
-            SuppliedRange later = laterStarts.apply(stored.partition()).orElse(null);
-            if (later != null
-                    && later.range().first().height() <= headOf(stored).height()) {
-                records.add(new JournalRecord.Skipped(Objects.requireNonNull(later.start())));
-            }
         }
         // Only the very disk that made the report is excused, and only once. Any other may have voted in the new views.
         if (status.isHalted()

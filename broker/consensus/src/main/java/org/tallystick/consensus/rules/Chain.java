@@ -471,6 +471,18 @@ public final class Chain {
         jumpTo(point.head(), point.summary().copy(), point.sequences());
     }
 
+    /** Leaves it as if it had jumped to this trim point. Returns false unless that lies between its own and the certified head. */
+    public boolean trimTo(Snapshot start) {
+        if (start.height() <= summary.start().height() || start.height() >= certifiedHeight) {
+            return false;
+        }
+        holdings.release(summary);
+        summary.trimTo(start, true);
+        holdings.charge(summary);
+        updateCheckpointDue();
+        return true;
+    }
+
     private void jumpTo(ChainHead head, LogSummary there, List<SequenceEntry> rows) {
         backOnly(List.of());
         setCertified(head);

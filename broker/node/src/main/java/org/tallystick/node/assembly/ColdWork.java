@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.tallystick.cold.ColdCounters;
 import org.tallystick.cold.ColdHistory;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Worker;
 
@@ -43,6 +44,13 @@ public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
         upkeep.after(
                 1000 * restMillis,
                 () -> runAfter(chore.step(platform.nowMicros() / 1000, platform.dateMillis()), chore, platform));
+    }
+
+    /** It may wait for the store. */
+    void onPeersStart(LogStart start, ReplicaQueue inbox) {
+        if (history.shouldBeginAt(start)) {
+            inbox.add(replica -> replica.onOwnTrimPoint(start));
+        }
     }
 
     void findResumePoint(int partition, ReplicaQueue inbox) {

@@ -149,10 +149,14 @@ public final class NodeAssembly {
         history = new HistoryServer(store, platform.rosters(), observer::onDamagedRead);
         peerReads = new PeerReadPool(seat.size(), history, platform);
         diskSpace = new DiskSpaceMonitor(platform, observer, meters);
-        scrubber = new Scrubber(seat, platform, observer, meters);
         fromParent = platform.newInbox();
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
+        scrubber = new Scrubber(seat, platform, observer, meters, start -> {
+            if (cold != null) {
+                cold.onPeersStart(start, queries);
+            }
+        });
         standings = new StandingRelay(seat, settings.keys.signing(), platform, peers, queries, this::report);
         serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryReply;
@@ -36,11 +37,18 @@ public final class Scrubber implements RepairFetcher.Damaged {
     private final NodeObserver observer;
     private final RepairFetcher repairs;
     private final Counter repaired;
+    private final Consumer<LogStart> onPeersStart;
     private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
     private volatile int damageWaiting;
     private long roundsBefore = -1;
 
-    Scrubber(Seat seat, Platform platform, NodeObserver observer, MeterRegistry meters) {
+    Scrubber(
+            Seat seat,
+            Platform platform,
+            NodeObserver observer,
+            MeterRegistry meters,
+            Consumer<LogStart> onPeersStart) {
+        this.onPeersStart = onPeersStart;
         this.platform = platform;
         this.observer = observer;
         store = platform.store();
@@ -80,7 +88,11 @@ public final class Scrubber implements RepairFetcher.Damaged {
 
     @Override
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        return store.repair(range, start);
+        boolean hasHelped = store.repair(range, start);
+        if (start != null) {
+            onPeersStart.accept(start);
+        }
+        return hasHelped;
     }
 
     private void rest() {

@@ -6,9 +6,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -36,6 +37,10 @@ import org.tallystick.storage.device.StorageException;
 public final class NodeRecovery {
     private interface Step<T> {
         T takeOn(StoppedReplica replica) throws IOException;
+    }
+
+    private interface FolderStep<T> {
+        T takeOn(Store store, @Nullable ColdStore cold) throws IOException;
     }
 
     /** @param isExcused false if the recovery does not hold this disk's report, so that it excuses no forgotten vote */
@@ -79,6 +84,7 @@ public final class NodeRecovery {
 
     /** Halts the node and writes its report. The recovery excuses a restore before this, and no later one. */
     public Reported report(int number) throws IOException {
+        updateFromColdHistory();
         var mark = new RollbackMark(config, _ -> {});
         return onStoppedNode(store -> mark.settle(store, store.recovered()), replica -> {
             NodeReport.WithSignature signed =
@@ -94,6 +100,7 @@ public final class NodeRecovery {
 
     /** Writes the certified batches that too few of the folder's reports reach. Returns the size of the file. */
     public long supply() throws IOException {
+        updateFromColdHistory();
         return onStoppedNode(replica -> {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
@@ -230,6 +237,28 @@ public final class NodeRecovery {
     }
 
     private <T> T onStoppedNode(Function<Store, RecoveredState> stateOf, Step<T> step) throws IOException {
+        return onDataFolder(
+                (store, _) -> step.takeOn(new StoppedReplica(seat, stateOf.apply(store), journalOf(store), store)));
+    }
+
+    /** A backup's cold history has been trimmed since. */
+    private void updateFromColdHistory() throws IOException {
+        if (config.cold() != null && Files.exists(config.dataFolder())) {
+            var _ = onDataFolder((store, cold) -> {
+                Objects.requireNonNull(cold).updateBackup(store, journalOf(store), seat, notes);
+                return true;
+            });
+        }
+    }
+
+    private static Journal journalOf(Store store) {
+        return records -> {
+            store.awaitRoom();
+            store.appendAndSync(records);
+        };
+    }
+
+    private <T> T onDataFolder(FolderStep<T> step) throws IOException {
         boolean isFolderNew = !Files.exists(config.dataFolder());
         ColdStore cold = config.cold() == null ? null : config.cold().open();
         try (cold;
@@ -241,16 +270,7 @@ public final class NodeRecovery {
                 config.closeDataFolderToOthers(notes);
             }
             config.keepRosterInDataFolder();
-            Journal journal = records -> {
-                store.awaitRoom();
-                store.appendAndSync(records);
-            };
-            return step.takeOn(new StoppedReplica(
-                    seat,
-                    stateOf.apply(store),
-                    journal,
-                    store,
-                    cold == null ? _ -> Optional.empty() : cold.laterStartsOf(store, seat, notes)));
+            return step.takeOn(store, cold);
         } catch (StorageException | RecoveryRefusedException e) {
             throw new ConfigException(String.valueOf(e.getMessage()), e);
         } catch (DamagedHistoryException e) {

@@ -40,6 +40,10 @@ public final class HistoryProofs {
         return untilNotOvertaken(partition, this::checkpointIn);
     }
 
+    public Optional<CertifiedCheckpoint> ownCheckpoint(int partition) {
+        return untilNotOvertaken(partition, this::ownCheckpointIn);
+    }
+
     public Optional<LogStart> logStart(int partition) {
         return untilNotOvertaken(partition, bounds -> {
             long start = bounds.start().height();
@@ -99,9 +103,13 @@ public final class HistoryProofs {
     }
 
     private Optional<CertifiedCheckpoint> checkpointIn(LogBounds bounds) throws BlockLocator.TrimmedException {
+        return bounds.peersCheckpoint() != null ? Optional.of(bounds.peersCheckpoint()) : ownCheckpointIn(bounds);
+    }
+
+    private Optional<CertifiedCheckpoint> ownCheckpointIn(LogBounds bounds) throws BlockLocator.TrimmedException {
         long height = bounds.checkpointHeight();
-        if (bounds.peersCheckpoint() != null || !bounds.holds(height)) {
-            return Optional.ofNullable(bounds.peersCheckpoint());
+        if (!bounds.holds(height)) {
+            return Optional.empty();
         }
         var nearest = new Block.Room(0, 0, height, true);
         return Optional.of(blocks.use(

@@ -15,8 +15,8 @@ import org.tallystick.ledger.proof.LogStart;
  *
  * @param start the trim point
  * @param skippedTo the height of the last jump, to a peer's trim point or to a resume point, or 0
- * @param checkpointHeight of the latest checkpoint that names this trim point, or 0
- * @param peersCheckpoint stands in for that after a jump, until the log has caught up with it, or has outlived it
+ * @param checkpointHeight of the latest checkpoint among its batches, or 0
+ * @param peersCheckpoint proves the trim point in its place after a jump, until the log has caught up with it, or has outlived it
  */
 public record LogBounds(
         ChainHead start,
@@ -47,7 +47,12 @@ public record LogBounds(
                 && batch.header().timeMillis()
                         <= peersCheckpoint.batch().header().timeMillis();
         return checkpoint == null || isOlderThanKnown || checkpoint.start().height() < start.height()
-                ? new LogBounds(start, batch.head(), skippedTo, checkpointHeight, peersCheckpoint)
+                ? new LogBounds(
+                        start,
+                        batch.head(),
+                        skippedTo,
+                        checkpoint == null ? checkpointHeight : batch.height(),
+                        peersCheckpoint)
                 : new LogBounds(checkpoint.start().head(), batch.head(), skippedTo, batch.height(), null);
     }
 

@@ -192,7 +192,7 @@ final class LogState {
     /** Leaves it as if it had jumped to that trim point, and then fetched the batches that it has above. */
     void trimTo(LogStart later) {
         summary.trimTo(later.snapshot(), true);
-        setBounds(new LogBounds(later.snapshot().head(), head(), skippedTo, 0, later.trim()));
+        setBounds(new LogBounds(later.snapshot().head(), head(), skippedTo, checkpointHeight, later.trim()));
     }
 
     void resumeAt(ResumePoint point) {

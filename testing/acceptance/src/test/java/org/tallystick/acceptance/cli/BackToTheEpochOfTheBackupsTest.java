@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.cli;
 
+import org.tallystick.node.local.LocalColdStores;
+import org.tallystick.ledger.wire.NodeStatus;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,12 +25,7 @@ class BackToTheEpochOfTheBackupsTest {
     @Test
     void theMembersRecoverThereAndRepeatTheChange() throws IOException {
         try (var exchange = new SmallExchange(folder)) {
-            exchange.tally("topic create releases --partitions 1").succeeded();
-            exchange.start("publish releases").type("kept\n").finish().succeeded();
-            exchange.nodes.killAll();
-            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
-                copy(exchange.files.dataFolder(member), folder.resolve("backup-" + member));
-            }
+            publishAndBackUp(exchange);
             String configuration = Files.readString(exchange.files.configFile(ROTATED));
             exchange.nodes.startAll();
             exchange.rotateNodeKeys(ROTATED);
@@ -44,22 +41,63 @@ class BackToTheEpochOfTheBackupsTest {
             Files.delete(folder.resolve("next.key"));
             Files.delete(folder.resolve("next.pub"));
             restoreAndReport(exchange, 2);
-            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
-                exchange.as(member, "recover sign recovery-2").succeeded();
-            }
-            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
-                exchange.tally("recover enact " + exchange.files.configFile(member) + " recovery-2")
-                        .succeeded();
-            }
-            exchange.nodes.startAll();
+            signAndEnact(exchange, 2);
 
             exchange.forgetProposals();
             exchange.rotateNodeKeys(ROTATED);
-            exchange.start("publish releases").type("new\n").finish().succeeded();
-            assertThat(exchange.tally("subscribe releases --from-beginning --max 2")
-                            .out())
-                    .containsSubsequence("kept", "new");
+            assertThatTheLogGoesOn(exchange);
         }
+    }
+
+    @Test
+    void withColdHistoryTheChangeIsNotLost() throws IOException {
+        try (var exchange = new SmallExchange(folder)) {
+            publishAndBackUp(exchange);
+            LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 2, "auditSeconds", 2));
+            exchange.nodes.startAll();
+            exchange.rotateNodeKeys(ROTATED);
+            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+                long rounds = auditRounds(exchange.nodes.await(member, "up", _ -> true));
+                exchange.nodes.await(member, "through its store", status -> auditRounds(status) > rounds + 1);
+            }
+            exchange.nodes.killAll();
+
+            Files.copy(folder.resolve("latest.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+            restoreAndReport(exchange, 1);
+            signAndEnact(exchange, 1);
+
+            assertThatTheLogGoesOn(exchange);
+        }
+    }
+
+    private static long auditRounds(NodeStatus status) {
+        return status.counters().getOrDefault("cold.audit-rounds", 0L);
+    }
+
+    private void publishAndBackUp(SmallExchange exchange) {
+        exchange.tally("topic create releases --partitions 1").succeeded();
+        exchange.start("publish releases").type("kept\n").finish().succeeded();
+        exchange.nodes.killAll();
+        for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+            copy(exchange.files.dataFolder(member), folder.resolve("backup-" + member));
+        }
+    }
+
+    private static void signAndEnact(SmallExchange exchange, int number) {
+        for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+            exchange.as(member, "recover sign recovery-" + number).succeeded();
+        }
+        for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+            exchange.tally("recover enact " + exchange.files.configFile(member) + " recovery-" + number)
+                    .succeeded();
+        }
+        exchange.nodes.startAll();
+    }
+
+    private static void assertThatTheLogGoesOn(SmallExchange exchange) {
+        exchange.start("publish releases").type("new\n").finish().succeeded();
+        assertThat(exchange.tally("subscribe releases --from-beginning --max 2").out())
+                .containsSubsequence("kept", "new");
     }
 
     private void restoreAndReport(SmallExchange exchange, int number) throws IOException {

@@ -205,6 +205,7 @@ public final class InvariantChecker {
         votes.values().forEach(audit -> audit.onDamage(member));
         if (honestMembers.isHonest(member)) {
             apps.onDiskLost();
+            retention.onDisk(honestMembers.nameOf(member), left);
         }
         // What others owe may have rested on this member's word.
         heightsOwed.clear();
@@ -216,6 +217,7 @@ public final class InvariantChecker {
             return;
         }
         recovered.partitions().forEach(partition -> log.checkRecovered(member, partition));
+        retention.onDisk(honestMembers.nameOf(member), recovered);
         var now = new SyncedState(messageRecord, recovered);
         SyncedState before = synced.set(member, now);
         Optional<String> loss = before.firstLossIn(now);

@@ -5,6 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -29,7 +32,13 @@ final class RetentionAudit {
     private final World world;
     private final MessageRecord messageRecord;
     private final SimulatedMembers founders;
-    private final Map<ChainHead, Set<String>> jumpers = new HashMap<>();
+
+    /** The trim points of all the checkpoints that have passed this audit, lost or not. */
+    private final Set<ChainHead> judged = new HashSet<>();
+
+    /** By trim point and honest member, until which true date its disk had jumped there. */
+    private final Map<ChainHead, Map<String, Long>> jumpedUntilMillis = new HashMap<>();
+
     private Catalog catalog;
     private long leastDateErrorMillis;
     private long greatestDateErrorMillis;
@@ -72,6 +81,7 @@ final class RetentionAudit {
                         || checkpoint.start().height() == 0,
                 () -> TraceFormat.batch(batch) + " trims the governance log");
         checkTrim(batch, before, (int) checkpoint.start().height());
+        judged.add(checkpoint.start().head());
         List<SequenceEntry> rows = SequenceModel.after(before);
         checkpoint.removal().rows().stream()
                 .forEach(place -> checkRemoved(batch, rows.get(place).key()));
@@ -92,13 +102,41 @@ final class RetentionAudit {
 
     /** The snapshot itself was checked when its checkpoint was certified. */
     void onJump(String member, LogStart start) {
-        jumpers.computeIfAbsent(start.snapshot().head(), _ -> new HashSet<>()).add(member);
+        noteJump(member, start.snapshot());
         Invariant.CHECKPOINTS_ARE_TRUE.require(
                 new SequenceTable(start.sequences())
                         .root()
                         .equals(start.snapshot().sequencesRoot()),
                 () -> member + " stored false sequence numbers for partition "
                         + start.trim().partition());
+    }
+
+    /** An honest member's jumps go with the disk that made them. */
+    void onDisk(String member, RecoveredState disk) {
+        jumpedUntilMillis
+                .values()
+                .forEach(byMember ->
+                        byMember.computeIfPresent(member, (_, until) -> Math.min(until, world.trueDateMillis())));
+        disk.partitions().stream()
+                .flatMap(partition -> Stream.ofNullable(partition.summary()))
+                .filter(LogSummary::lacksMarks)
+                .forEach(summary -> noteJump(member, summary.start()));
+    }
+
+    private void noteJump(String member, Snapshot trimPoint) {
+        jumpedUntilMillis
+                .computeIfAbsent(trimPoint.head(), _ -> new HashMap<>())
+                .put(member, Long.MAX_VALUE);
+    }
+
+    /** A lost trim may be repeated if it was right when it was made, and q − f honest nodes began there when they could vote for the repeat. */
+    private boolean mayRepeatTrimTo(ChainHead trimPoint, Batch checkpoint) {
+        long proposedMillis = messageRecord.firstSeenMillis(checkpoint);
+        return judged.contains(trimPoint)
+                && jumpedUntilMillis.getOrDefault(trimPoint, Map.of()).values().stream()
+                                .filter(until -> until >= proposedMillis)
+                                .count()
+                        >= founders.quorum() - founders.maxFaulty();
     }
 
     private static boolean describes(Snapshot snapshot, List<Batch> log) {
@@ -127,12 +165,9 @@ final class RetentionAudit {
                 .trimPoint(checkpoint.partition(), before.size())
                 .map(ChainHead::height)
                 .orElse(0L);
-        // So was a trim point that honest nodes have jumped to. The log may take it over if a recovery has lost its
-        // checkpoint.
         if (youngest < droppedBefore
-                || jumpers.getOrDefault(before.get(trimHeight - 1).head(), Set.of())
-                                .size()
-                        >= founders.quorum() - founders.maxFaulty()) {
+                || before.subList(youngest, trimHeight).stream()
+                        .anyMatch(batch -> mayRepeatTrimTo(batch.head(), checkpoint))) {
             return;
         }
         Batch dropped = before.get(youngest);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -14,7 +15,6 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.recovery.StoppedReplica;
-import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Seat;
@@ -80,6 +80,33 @@ public final class SimulatedMachine {
 
     /** Runs an operator's tool on the disk, as {@code tally recover} does. A node that is running is killed first. */
     public <T> T whileStopped(Function<StoppedReplica, T> tool) {
+        return onDisk((store, recovered) ->
+                tool.apply(new StoppedReplica(seatNow(), recovered, records -> storage.append(store, records), store)));
+    }
+
+    /**
+     * What reporting and supplying do first.
+     *
+     * @param needsAllHistory if not, only the operator of a restored folder waits for an object store that is down
+     */
+    public void updateFromColdHistory(boolean needsAllHistory) {
+        SimulatedBucket bucket = storage.bucket();
+        if (bucket != null) {
+            if (needsAllHistory || storage.hasLostADisk()) {
+                bucket.endOutage();
+            }
+            var _ = onDisk((store, _) -> {
+                bucket.open().updateBackup(store, records -> storage.append(store, records), seatNow(), _ -> {});
+                return true;
+            });
+        }
+    }
+
+    private Seat seatNow() {
+        return new Seat(storage.roster(), group(), member());
+    }
+
+    private <T> T onDisk(BiFunction<Store, RecoveredState, T> tool) {
         kill();
         Store store = storage.openStore(Runnable::run, _ -> {});
         SimulatedBucket bucket = storage.bucket();
@@ -89,26 +116,10 @@ public final class SimulatedMachine {
         RecoveredState recovered = store.recovered();
         storage.onRecovered(recovered);
         try {
-            var seatNow = new Seat(storage.roster(), group(), member());
-            return tool.apply(new StoppedReplica(
-                    seatNow,
-                    recovered,
-                    records -> storage.append(store, records),
-                    store,
-                    partition -> laterStartOf(partition, store, seatNow)));
+            return tool.apply(store, recovered);
         } finally {
             storage.crash(true);
         }
-    }
-
-    /** Supplying and enacting ask the operator to wait for an object store that is down. A report must do without it. */
-    private Optional<SuppliedRange> laterStartOf(int partition, Store store, Seat seatNow) {
-        SimulatedBucket bucket = storage.bucket();
-        if (bucket == null) {
-            return Optional.empty();
-        }
-        bucket.endOutage();
-        return bucket.open().laterStartsOf(store, seatNow, _ -> {}).apply(partition);
     }
 
     /** The same, but the power may fail in the midst of the tool's writing. Returns whether it has. */

@@ -167,6 +167,10 @@ public final class SimulatedStorage {
         return !needsWitness || surveysHeard.contains(peer);
     }
 
+    boolean hasLostADisk() {
+        return hasLostADisk;
+    }
+
     Roster roster() {
         return roster;
     }

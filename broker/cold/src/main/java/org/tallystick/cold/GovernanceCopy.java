@@ -1,0 +1,95 @@
+package org.tallystick.cold;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.storage.Store;
+
+/**
+ * The governance log in the object store, as far as the roster's last change. A stored trim point proves nothing to members who have
+ * lost the change that began its epoch, and a backup may be older than that. Each object is one range, named by the height before it.
+ */
+final class GovernanceCopy {
+    private static final int LOG = Catalog.GOVERNANCE_PARTITION;
+
+    private final Store store;
+    private final NodeBucket bucket;
+
+    GovernanceCopy(Store store, NodeBucket bucket) {
+        this.store = store;
+        this.bucket = bucket;
+    }
+
+    /** That of the last batch. */
+    int epochOfLog() {
+        long head = store.height(LOG);
+        return head == 0 ? 0 : ownBatch(head).epoch();
+    }
+
+    /** Reads the copy through until it is in that epoch, and writes what is missing or of another branch. */
+    void keepUpTo(int epoch) throws IOException {
+        long head = store.height(LOG);
+        int reachedEpoch = 0;
+        for (long reached = 0; reachedEpoch < epoch && reached < head; ) {
+            CertifiedRange range = storedAfter(reached, head).orElse(null);
+            if (range == null) {
+                bucket.putGovernance(store.read(LOG, reached, Limits.MIB).orElseThrow());
+                range = storedAfter(reached, head).orElseThrow(bucket::notGivenBack);
+            }
+            reached = range.last().height();
+            reachedEpoch = range.last().epoch();
+        }
+    }
+
+    private Optional<CertifiedRange> storedAfter(long height, long head) throws IOException {
+        return bucket.governanceAfter(height).filter(range -> {
+            long common = Math.min(head, range.last().height());
+            return range.batches().get((int) (common - height - 1)).isSameAs(ownBatch(common));
+        });
+    }
+
+    /** What leads from the folder's log to that change. Empty unless the hashes link the two, so nothing of a lost branch is returned. */
+    List<CertifiedRange> upToLastChangeOf(Roster roster) throws IOException {
+        long head = store.height(LOG);
+        if (head == 0
+                || roster.epoch() == 0
+                || !(roster.seatHistory().amendments().getLast().proof() instanceof EpochProof change)
+                || change.batch().height() <= head) {
+            return List.of();
+        }
+        var ranges = new ArrayList<CertifiedRange>();
+        Batch last = ownBatch(head);
+        for (long reached = 0; reached < change.batch().height(); ) {
+            CertifiedRange stored = bucket.governanceAfter(reached).orElse(null);
+            if (stored == null) {
+                break;
+            }
+            var fresh = new ArrayList<Batch>();
+            for (Batch batch : stored.batches()) {
+                if (batch.follows(last) && batch.height() <= change.batch().height()) {
+                    fresh.add(batch);
+                    last = batch;
+                }
+            }
+            if (last.isSameAs(change.batch())) {
+                ranges.add(new CertifiedRange(fresh, change.certificate()));
+                return ranges;
+            } else if (!fresh.isEmpty()) {
+                ranges.add(new CertifiedRange(fresh, stored.certificate()));
+            }
+            reached = stored.last().height();
+        }
+        return List.of();
+    }
+
+    private Batch ownBatch(long height) {
+        return store.readBatch(LOG, height).orElseThrow().batch();
+    }
+}
