@@ -240,6 +240,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-eleventh-reading-of-the-core](the-eleventh-reading-of-the-core.md) | The eleventh reading of the safety core |
 | [the-twelfth-reading-of-the-core](the-twelfth-reading-of-the-core.md) | The twelfth reading of the safety core |
 | [the-thirteenth-reading-of-the-core](the-thirteenth-reading-of-the-core.md) | The thirteenth reading of the safety core: the joint view change |
+| [reading-cold-history](reading-cold-history.md) | A second reader of cold history, and eight bugs in recoveries from backups |
 | [the-fourteenth-reading-of-the-core](the-fourteenth-reading-of-the-core.md) | The fourteenth reading of the safety core: cold history, writing ahead, unchecked COMMITs and growth |
 | [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |
 | [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |

@@ -1,12 +1,12 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.governance.Catalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.Store;
@@ -68,7 +68,8 @@ final class StartKeeper {
             start = store.logStart(partition);
             proof = start.flatMap(own ->
                     store.read(partition, own.snapshot().height(), 1).map(range -> new SuppliedRange(own, range)));
-            if (proof.isEmpty() || !keepsEpochOf(start.orElseThrow().trim().batch().header())) {
+            if (proof.isEmpty()
+                    || !keepsEpochOf(start.orElseThrow().trim().batch().header())) {
                 return 0;
             }
         } catch (DamagedHistoryException awaitsRepair) {

@@ -163,7 +163,7 @@ class ServedForgedViewTest {
                 History.class.getClassLoader(),
                 new Class<?>[] {History.class},
                 (_, method, arguments) -> Optional.of(
-                        method.getName().equals("checkpoint")
+                        method.getName().equals("ownCheckpoint")
                                 ? latest
                                 : InclusionProof.of(
                                         0,

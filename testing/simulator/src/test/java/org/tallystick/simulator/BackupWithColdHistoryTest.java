@@ -1,8 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.consensus.message.Envelope;
-import org.tallystick.consensus.message.Proposal;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,12 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.cold.ColdSettings;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;

@@ -1,7 +1,5 @@
 package org.tallystick.consensus.durable;
 
-import org.tallystick.ledger.proof.CertifiedCheckpoint;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -75,24 +73,18 @@ public final class Anchors {
         if (roster.epoch() - header.epoch() <= maxFaulty || surelyInUse(roster, header, certificate) > maxFaulty) {
             return null;
         }
-        return anchorBy(history.checkpoint(header.partition()), certificate)
-                .or(() -> anchorBy(history.ownCheckpoint(header.partition()), certificate))
-                .orElse(null);
-    }
-
-    private Optional<Anchor> anchorBy(Optional<CertifiedCheckpoint> checkpoint, QuorumProof certificate) {
         long height = certificate.leaf().height();
-        return checkpoint
+        return history.ownCheckpoint(header.partition())
                 .filter(latest -> height <= latest.checkpoint().here().height())
                 .filter(latest -> mayAnchor(latest.batch().certificate(), certificate))
                 .flatMap(latest -> history.proveHistory(
-                                latest.partition(),
+                                header.partition(),
                                 height,
                                 latest.checkpoint().here().height())
-                        // After a jump the checkpoint is a peer's, and a recovery may have lost it.
                         .filter(path -> path.rootFrom(certificate.leaf().batchHash())
                                 .equals(latest.checkpoint().here().historyRoot()))
-                        .map(path -> new Anchor(path, latest)));
+                        .map(path -> new Anchor(path, latest)))
+                .orElse(null);
     }
 
     /**

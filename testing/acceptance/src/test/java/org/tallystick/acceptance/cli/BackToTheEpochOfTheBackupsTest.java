@@ -1,7 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.tallystick.node.local.LocalColdStores;
-import org.tallystick.ledger.wire.NodeStatus;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.local.LocalColdStores;
 
 /** Follows "A lost change of the roster" in docs/guides/recovery.md. Every backup is from before a change of one node's keys. */
 @Timeout(900)
