@@ -17,7 +17,8 @@ public record KeepPolicy(int batchBytes, long diskBytesPerSecond, int percent, i
     public static final int BRIEF_RETENTION_SECONDS = 300;
 
     public static final KeepPolicy DEFAULT = onDisk(DEFAULT_DISK_MIB_PER_SECOND);
-    public static final KeepPolicy NEVER = new KeepPolicy(Integer.MAX_VALUE, Long.MAX_VALUE / 8, 101, 101);
+    public static final KeepPolicy NEVER =
+            new KeepPolicy(Integer.MAX_VALUE, Long.MAX_VALUE / 8, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
     /** For tests and simulations: some archive passes keep their segments, and some of those are sorted later. */
     public static final KeepPolicy OFTEN = new KeepPolicy(2 * Limits.KIB, 8 * Limits.KIB, 15, 15);

@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -39,6 +41,7 @@ import org.tallystick.node.doctor.Doctor;
 import org.tallystick.node.doctor.Finding;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.FreePorts;
 import org.tallystick.node.local.LocalColdStores;
 import org.tallystick.node.local.LocalExchange;
 
@@ -145,13 +148,54 @@ class ColdHistoryTest {
                 assertThat(readAlone(files, member, sent))
                         .isEqualTo(IntStream.range(0, sent).boxed().toList());
             }
+            assertThatProofsAndKafkaReachColdHistory(nodes);
             assertThat(nodes.unexpectedExits()).isEmpty();
         }
         String audit = "audit " + files.dataFolder(0) + " --roster " + files.rosterFile();
-        TallyProcess.tally(folder, Map.of(), audit).finish().failedSaying("NOT SOUND");
-        TallyProcess.tally(folder, Map.of(), audit + " --node " + files.configFile(0))
+        tally(audit).finish().failedSaying("NOT SOUND");
+        tally(audit + " --node " + files.configFile(0)).finish().succeeded();
+    }
+
+    /** More has been logged since these offsets than a disk holds. */
+    private void assertThatProofsAndKafkaReachColdHistory(LocalExchange nodes) throws IOException {
+        ExchangeFolder files = nodes.folder();
+        Path profile = folder.resolve("auditor.profile");
+        files.issue(0, "auditor").write(profile, files.rosterFile());
+        try (TallyClient app = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Receipt receipt =
+                    Wait.on(app.receiptAt(new TopicPartition("bulk", 0), 7)).orElseThrow();
+            assertThat(Wait.on(app.anchor(receipt)).offset()).isEqualTo(7);
+        }
+
+        tally("export bulk --from 20 --to 29 --allow-extra 100 --out old.export --profile " + profile)
                 .finish()
                 .succeeded();
+        tally("audit old.export --roster " + files.rosterFile()).finish().succeeded();
+
+        int port = FreePorts.next().port();
+        try (var _ = tally("gateway --common-topics * --port " + port + " --profile " + profile)
+                        .awaitOutput("ready:");
+                var consumer = new KafkaConsumer<>(
+                        Map.<String, Object>of("bootstrap.servers", "127.0.0.1:" + port),
+                        new ByteArrayDeserializer(),
+                        new ByteArrayDeserializer())) {
+            var bulk = new org.apache.kafka.common.TopicPartition("bulk", 0);
+            consumer.assign(List.of(bulk));
+            consumer.seek(bulk, 40);
+            var numbers = new ArrayList<Integer>();
+            Wait.until("the consumer had ten records", () -> {
+                consumer.poll(Duration.ofMillis(50))
+                        .forEach(record ->
+                                numbers.add(ByteBuffer.wrap(record.value()).getInt()));
+                return numbers.size() >= 10;
+            });
+            assertThat(numbers.subList(0, 10))
+                    .isEqualTo(IntStream.range(40, 50).boxed().toList());
+        }
+    }
+
+    private TallyProcess tally(String arguments) {
+        return TallyProcess.tally(folder, Map.of(), arguments);
     }
 
     private static OutgoingMessage numbered(int number) {

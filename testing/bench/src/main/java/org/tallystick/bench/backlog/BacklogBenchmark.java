@@ -5,11 +5,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 import org.tallystick.bench.workload.Workload;
@@ -18,6 +19,7 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
+import org.tallystick.node.local.LocalColdStores;
 import org.tallystick.node.local.LocalExchange;
 
 /** Writes the backlog, restarts a node on it, and has it read with a cold page cache and then a warm one. */
@@ -36,7 +38,7 @@ public final class BacklogBenchmark {
             int partitions,
             double payloadMb,
             double writeSeconds,
-            BacklogCooling.@Nullable Cost cooling,
+            List<BacklogCooling.Cost> cooling,
             double diskMb,
             double restartSeconds,
             Footprint nodeAfterRestart,
@@ -52,18 +54,26 @@ public final class BacklogBenchmark {
     private BacklogBenchmark() {}
 
     public static Result run(
-            Path folder, int partitions, double gigabytes, Map<String, String> coldSettings, Reader reader)
+            Path folder, int partitions, double gigabytes, int days, Map<String, String> coldSettings, Reader reader)
             throws IOException, InterruptedException {
-        long messages = (long) Math.ceil(gigabytes * (1 << 30) / BacklogWriter.MESSAGE_BYTES);
+        long messagesADay = (long) Math.ceil(gigabytes * (1 << 30) / BacklogWriter.MESSAGE_BYTES / days);
+        long messages = days * messagesADay;
         ExchangeFolder exchange = Founding.onLoopback(folder, Workload.MEMBERS);
         Path data = exchange.dataFolder(0);
-        System.err.printf("Writing %,d messages%n", messages);
-        long began = System.nanoTime();
-        BacklogWriter.write(exchange, partitions, messages);
-        double writeSeconds = (System.nanoTime() - began) / 1e9;
-        BacklogCooling.Cost cooling = coldSettings.isEmpty()
-                ? null
-                : BacklogCooling.run(exchange, coldSettings, messages * BacklogWriter.MESSAGE_BYTES);
+        if (!coldSettings.isEmpty()) {
+            LocalColdStores.addTo(exchange, coldSettings);
+        }
+        double writeSeconds = 0;
+        var cooling = new ArrayList<BacklogCooling.Cost>();
+        for (int day = 0; day < days; day++) {
+            System.err.printf("Writing %,d messages%n", messagesADay);
+            long began = System.nanoTime();
+            BacklogWriter.write(exchange, partitions, messagesADay);
+            writeSeconds += (System.nanoTime() - began) / 1e9;
+            if (!coldSettings.isEmpty()) {
+                cooling.add(BacklogCooling.run(exchange, messagesADay * BacklogWriter.MESSAGE_BYTES));
+            }
+        }
         double diskMb = MachineSize.diskUsageMb(data);
         double diskSpeed = MachineCeilings.diskMbPerSecond(data);
         double hashSpeed = MachineCeilings.sha256MbPerSecond();
@@ -71,7 +81,7 @@ public final class BacklogBenchmark {
         MachineCeilings.evictFromPageCache(data);
         try (var local = new LocalExchange(
                 exchange, LaunchOptions.standard().withJvmOptions(MachineSize.optionsFrom("TALLY_NODE_JAVA_OPTS")))) {
-            began = System.nanoTime();
+            long began = System.nanoTime();
             local.node(0).start();
             local.await(0, "ready", _ -> true);
             double restartSeconds = (System.nanoTime() - began) / 1e9;

@@ -3,14 +3,12 @@ package org.tallystick.bench.backlog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.LaunchOptions;
-import org.tallystick.node.local.LocalColdStores;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.storage.DataFolder;
 
@@ -27,11 +25,9 @@ public final class BacklogCooling {
 
     private BacklogCooling() {}
 
-    static Cost run(ExchangeFolder exchange, Map<String, String> settings, long payloadBytes)
-            throws IOException, InterruptedException {
+    static Cost run(ExchangeFolder exchange, long payloadBytes) throws IOException, InterruptedException {
         System.err.println("Moving it to cold history");
         BacklogWriter.checkpoint(exchange);
-        LocalColdStores.addTo(exchange, settings);
         long released = 0;
         double cpuSeconds = 0;
         int seconds = 0;

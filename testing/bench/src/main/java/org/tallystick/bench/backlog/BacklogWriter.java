@@ -34,6 +34,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -98,6 +99,7 @@ final class BacklogWriter {
         sequences = new long[partitions + 1][PUBLISHERS_PER_PARTITION];
     }
 
+    /** It goes on from what the folder holds. */
     static void write(ExchangeFolder exchange, int partitions, long messages) {
         Consumer<String> notes = System.err::println;
         // This writes as fast as it can, which a store would take for overload and leave the sorting for later.
@@ -105,7 +107,11 @@ final class BacklogWriter {
         try (Store store = DataFolder.open(
                 exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), options, disk -> disk, notes)) {
             var writer = new BacklogWriter(exchange, store, partitions);
-            writer.createTopic(partitions);
+            List<RecoveredPartition> earlier = store.recovered().partitions();
+            earlier.forEach(writer::goOnAfter);
+            if (earlier.isEmpty()) {
+                writer.createTopic(partitions);
+            }
             int threads = Math.min(THREADS, partitions);
             IntStream.range(0, threads)
                     .mapToObj(thread -> CompletableFuture.runAsync(
@@ -117,6 +123,17 @@ final class BacklogWriter {
                             Thread.ofPlatform()::start))
                     .toList()
                     .forEach(CompletableFuture::join);
+        }
+    }
+
+    private void goOnAfter(RecoveredPartition log) {
+        if (log.certified() != null) {
+            heads[log.partition()] = log.certified();
+            for (SequenceEntry row : log.sequences().entries()) {
+                IntStream.range(0, PUBLISHERS_PER_PARTITION)
+                        .filter(publisher -> row.isOf(publishers.get(publisher)))
+                        .forEach(publisher -> sequences[log.partition()][publisher] = row.nextSequence());
+            }
         }
     }
 

@@ -39,9 +39,15 @@ final class BacklogCommand implements Callable<Integer> {
             description = "First move it all to cold history, such as with keepSeconds=1,uploadSeconds=1.")
     private Map<String, String> cold = new TreeMap<>();
 
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            description = "Write it in so many parts, of which each goes cold before the next. Default: 1.")
+    private int days = 1;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (out == null || !(gigabytes > 0) || partitions < 1) {
+        if (out == null || !(gigabytes > 0) || partitions < 1 || days < 1) {
             throw new IllegalArgumentException("Name a folder and a size: tally bench backlog --gb 20 --out DIR");
         }
         try (var workspace = new RunWorkspace(out, false, List.of())) {
@@ -53,6 +59,7 @@ final class BacklogCommand implements Callable<Integer> {
                     workspace.folder().exchange(),
                     partitions,
                     gigabytes,
+                    days,
                     cold,
                     (name, messages) -> readApart(workspace, name, messages));
             Json.write(out.resolve("backlog.json"), result);
