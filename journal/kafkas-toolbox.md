@@ -19,7 +19,14 @@ After MirrorMaker has copied a month, all of it has today's certified time, and 
 | An index at the nodes | They cannot read encrypted records. And "no earlier record is that late" cannot be proven without a field in each batch's header. |
 | A binary search | Timestamps need not rise, so it could skip records. |
 | A switch | One gateway could not serve both kinds of app. |
-| **Read on from a minute before that time by the certified clock.** | Chosen. It is exact unless a record is stamped over a minute ahead. |
+| Read on from a minute before that time by the certified clock. | It was built first. It passed over a record that was stamped further ahead, which is a wrong answer. |
+| Always read from the start, and remember the largest timestamps. | A gateway has no disk. At 25 records a second of 1 KB, its first look-up would read 65 GB in each partition. |
+| Answer with the start of the log when in doubt. | It is never too late, but there is always doubt. |
+| **Bound the lead, as Kafka 4 does, and read on from that far before.** | Chosen. It is exact for every timestamp that a client is shown. |
+
+Kafka's bound is an hour, and so is ours, so a look-up reads 61 minutes of records where it read one. Native publishers do not pass the gateway, so the bound is also applied when a record is fetched.
+That keeps a rival's record from the year 9000 from being the answer to every look-up, or from closing all of a Streams job's windows. An operator who wants such timestamps lifts the bound, and pays with whole scans.
+The largest timestamp used to be answered with the last record, which was wrong too. The last record now only bounds the search.
 
 The twin topic of receipts shows certified times as its timestamps, so it keeps the old look-up with no switch. A search goes on between the client's retries, so a long one does not hold the connection.
 

@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import org.tallystick.gateway.wire.TimestampLead;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.roster.Names;
 import picocli.CommandLine.Option;
 
-/** The options by which a gateway's operator shares topics with other members. */
+/** The options by which a gateway's operator says how topics are made, shared and served. */
 final class GatewayTopicOptions {
     // Empty by default, because a rival could create a topic that an app is about to use as its own. List a name once
     // `tally topic list` shows the owner and the terms that you expect. See journal/private-topics.md.
@@ -51,6 +52,14 @@ final class GatewayTopicOptions {
                     "Create a topic when a client first asks for it, with one partition or this many. Default: none is created.")
     private int partitionsOnFirstUse;
 
+    @Option(
+            names = "--timestamp-lead",
+            paramLabel = "AGE",
+            converter = Units.Age.class,
+            description =
+                    "How far ahead a record's timestamp may be. A look-up by time reads that much more of the log. Default: 1h.")
+    private long timestampLeadMillis = TimestampLead.DEFAULT.millis();
+
     TopicPolicy policy(boolean hasUsers) {
         if (partitionsOnFirstUse < 0 || partitionsOnFirstUse > CreateTopic.MAX_PARTITIONS) {
             throw new CommandException("--auto-create-topics takes 1 to 10000 partitions.");
@@ -60,8 +69,7 @@ final class GatewayTopicOptions {
                 Set.copyOf(commonTopics),
                 byUser("--publishers", publishers, hasUsers),
                 byUser("--readers", readers, hasUsers),
-                encrypts,
-                partitionsOnFirstUse);
+                encrypts, partitionsOnFirstUse, new TimestampLead(timestampLeadMillis));
     }
 
     private static Map<String, AppSet> byUser(String option, List<String> given, boolean hasUsers) {

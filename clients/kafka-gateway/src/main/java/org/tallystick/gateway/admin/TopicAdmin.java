@@ -167,7 +167,7 @@ public final class TopicAdmin {
         if (partitions < 1 || partitions > CreateTopic.MAX_PARTITIONS) {
             throw Errors.INVALID_PARTITIONS.exception("A topic has 1 to 10,000 partitions.");
         }
-        return new TopicSettings(asked.configs())
+        return new TopicSettings(asked.configs(), policy.timestampLead())
                 .commandFor(
                         asked.name(),
                         partitions,

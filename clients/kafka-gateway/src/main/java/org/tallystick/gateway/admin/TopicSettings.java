@@ -1,5 +1,6 @@
 package org.tallystick.gateway.admin;
 
+import org.tallystick.gateway.wire.TimestampLead;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +68,9 @@ final class TopicSettings {
 
     private final Map<String, String> values = new HashMap<>();
 
-    TopicSettings(Iterable<CreatableTopicConfig> asked) {
+    private final TimestampLead lead;
+
+ TopicSettings(Iterable<CreatableTopicConfig> asked, TimestampLead lead) { this.lead = lead;
         for (CreatableTopicConfig setting : asked) {
             require(setting.value() != null, setting.name() + " has no value.");
             values.put(setting.name(), setting.value().strip());
@@ -101,17 +104,25 @@ final class TopicSettings {
                         limit(name, 0) == Retention.UNLIMITED,
                         name
                                 + " cannot be honoured, because nothing is taken out of the middle of a certified log. Leave it out.");
-            case TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,
-                    TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG,
-                    "message.timestamp.difference.max.ms" ->
-                require(
-                        limit(name, 0) == Retention.UNLIMITED,
-                        name + " cannot be honoured, because no record is refused for its timestamp. Leave it out.");
+            case TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG -> requireNoLimitOnAge(name);
+            case TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG -> requireGatewaysLead(name);
+            case "message.timestamp.difference.max.ms" -> {
+                requireNoLimitOnAge(name);
+                requireGatewaysLead(name);
+            }
             default -> require(OF_KAFKAS_STORAGE.contains(name), "Unknown or unsupported topic setting: " + name + ".");
         }
     }
 
-    /** The two lists count where the settings name none. */
+    private void requireNoLimitOnAge(String name) {
+ require(limit(name, 0) == Retention.UNLIMITED, name + " cannot be honoured, because no record is refused as too old. Leave it out.");
+ }
+
+ private void requireGatewaysLead(String name) {
+ require(limit(name, 0) == lead.millis(), name + " cannot differ from the gateway's --timestamp-lead, which holds for all topics. Leave it out.");
+ }
+
+ /** The two lists count where the settings name none. */
     CreateTopic commandFor(
             String topic, int partitions, @Nullable AppSet publishers, @Nullable AppSet readers, boolean mustEncrypt) {
         require(
@@ -200,7 +211,8 @@ final class TopicSettings {
                 Map.entry("auto.create.topics.enable", Boolean.toString(policy.partitionsOnFirstUse() > 0)),
                 Map.entry("delete.topic.enable", "false"),
                 Map.entry("log.cleanup.policy", DELETE),
-                Map.entry("log.message.timestamp.type", CREATE_TIME),
+                Map.entry("log.message.timestamp.after.max.ms", Long.toString(policy.timestampLead().millis())),
+ Map.entry("log.message.timestamp.type", CREATE_TIME),
                 Map.entry("log.retention.bytes", limitText(Retention.DEFAULT.bytes())),
                 Map.entry("log.retention.ms", limitText(Retention.DEFAULT.millis())),
                 Map.entry("message.max.bytes", Integer.toString(Content.MAX_VALUE_BYTES)),

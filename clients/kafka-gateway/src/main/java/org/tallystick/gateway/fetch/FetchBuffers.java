@@ -84,7 +84,7 @@ final class FetchBuffers {
                 buffer.release();
                 backlog.unsubscribe(partition);
             }
-            buffer = new PartitionBuffer(offset, live);
+            buffer = new PartitionBuffer(offset, live, app.policy().timestampLead());
             buffers.put(partition, buffer);
             start(partition, buffer);
         } else if (backlog.isPaused() && buffer.feed().equals(backlog) && buffer.hasCaughtUp()) {

@@ -56,11 +56,15 @@ public final class ListOffsetsHandler {
     public CompletableFuture<ListOffsetsResponseData> answer(ListOffsetsRequest request) {
         boolean hasTimes = request.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
-                .anyMatch(asked -> asked.timestamp() >= 0);
+                .anyMatch(asked -> isByTimestamp(asked.timestamp()));
         return hasTimes ? order.then(() -> answerAll(request)) : answerAll(request);
     }
 
-    private CompletableFuture<ListOffsetsResponseData> answerAll(ListOffsetsRequest request) {
+    private static boolean isByTimestamp(long time) {
+ return time >= 0 || time == ListOffsetsRequest.MAX_TIMESTAMP;
+ }
+
+ private CompletableFuture<ListOffsetsResponseData> answerAll(ListOffsetsRequest request) {
         return Futures.forEach(
                         request.topics(),
                         topic -> Futures.forEach(topic.partitions(), asked -> answer(topic.name(), asked))
@@ -86,7 +90,7 @@ public final class ListOffsetsHandler {
         if (time != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             return unlessSilent(
                     partition,
-                    time >= 0 && !isOfReceipts ? searches.find(partition, time) : find(app.client(), partition, time));
+                    isByTimestamp(time) && !isOfReceipts ? searches.find(partition, time) : find(app.client(), partition, time));
         }
         var start = slowStarts.containsKey(partition) ? slowStarts.get(partition) : find(app.client(), partition, time);
         return unlessSilent(partition, start)

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.fetch;
 
+import org.tallystick.gateway.wire.TimestampLead;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class OutgoingBatch {
     private final int expectedBytes;
     private final int maxBytes;
     private final boolean mustHaveOne;
+ private final TimestampLead lead;
     private @Nullable MemoryRecordsBuilder builder;
 
     /** Most messages have the same verified headers as the one before. */
@@ -32,11 +34,11 @@ final class OutgoingBatch {
 
     private @Nullable Message verifiedFor;
 
-    OutgoingBatch(long firstOffset, int expectedBytes, int maxBytes, boolean mustHaveOne) {
+    OutgoingBatch(long firstOffset, int expectedBytes, int maxBytes, boolean mustHaveOne, TimestampLead lead) {
         this.firstOffset = firstOffset;
         this.expectedBytes = expectedBytes;
         this.maxBytes = maxBytes;
-        this.mustHaveOne = mustHaveOne;
+        this.mustHaveOne = mustHaveOne; this.lead = lead;
     }
 
     /** Returns false if it does not fit. */
@@ -87,7 +89,10 @@ final class OutgoingBatch {
                 all.add(new RecordHeader(header.name(), header.value()));
             }
         }
-        all.addAll(gateways);
+        if (lead.isExceededBy(content.timestampMillis(), certifiedMillis)) {
+ all.add(header(VerifiedHeaders.TIMESTAMP, String.valueOf(content.timestampMillis())));
+ }
+ all.addAll(gateways);
         RecordHeader[] headers = all.toArray(RecordHeader[]::new);
         long used = builder == null ? DefaultRecordBatch.RECORD_BATCH_OVERHEAD : builder.estimatedSizeInBytes();
         int size = DefaultRecord.sizeInBytes(
@@ -102,13 +107,8 @@ final class OutgoingBatch {
                     TimestampType.CREATE_TIME,
                     firstOffset);
         }
-        builder.append(timestampOf(content, certifiedMillis), content.key(), content.value(), headers);
+        builder.append(lead.shown(content.timestampMillis(), certifiedMillis), content.key(), content.value(), headers);
         return true;
-    }
-
-    static long timestampOf(Content content, long certifiedMillis) {
-        Long own = content.timestampMillis();
-        return own == null || own < 0 ? certifiedMillis : own;
     }
 
     private static int lengthOf(byte @Nullable [] bytes) {

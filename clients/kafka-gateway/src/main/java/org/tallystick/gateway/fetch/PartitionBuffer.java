@@ -1,5 +1,6 @@
 package org.tallystick.gateway.fetch;
 
+import org.tallystick.gateway.wire.TimestampLead;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -23,7 +24,8 @@ final class PartitionBuffer {
     /** Kept until a later offset is asked for, so that a fetch can be repeated. */
     private final Deque<Message> messages = new ArrayDeque<>();
 
-    private Feed feed;
+    private final TimestampLead lead;
+ private Feed feed;
 
     /** The last moment at which an earlier feed was paused. */
     private long pausedBeforeAtNanos;
@@ -59,7 +61,7 @@ final class PartitionBuffer {
 
     boolean isAskingForSpan;
 
-    PartitionBuffer(long offset, Feed feed) {
+    PartitionBuffer(long offset, Feed feed, TimestampLead lead) { this.lead = lead;
         this.firstOffset = offset;
         this.feed = feed;
         this.pausedBeforeAtNanos = spanAtNanos;
@@ -174,7 +176,7 @@ final class PartitionBuffer {
             return FetchHandler.failed(partition, error);
         }
         LogSpan known = Objects.requireNonNull(span);
-        var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne);
+        var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne, lead);
         long servedUpTo = firstOffset;
         for (Message message : messages) {
             if (!batch.add(message)) {

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.fetch;
 
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.tallystick.gateway.wire.TimestampLead;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -20,21 +22,23 @@ import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.MemoryShare;
 
 /**
- * Finds the first record whose own timestamp is not before a time. The log has no index of those, and a member's word would prove
+ * Finds the first record whose own timestamp is not before a time, or is the largest. The log has no index of those, and a member's word would prove
  * nothing, so it reads. A search outlasts its request, and the client's retry finds it further on. The connection's thread does all.
  */
 final class TimestampSearches {
-    /** A record whose timestamp is further ahead of its certified time may be passed over. */
-    private static final long CLOCK_LEAD_MILLIS = 60_000;
-
     /** After this long the client is told to ask again, so that its other requests have their turn. */
     private static final long ANSWER_MILLIS = 5_000;
 
     /** A search for which nobody has asked again within this time ends. */
     private static final long ABANDONED_MILLIS = 2 * ANSWER_MILLIS;
 
-    private static final class Search {
-        final long timeMillis;
+    private record Found(long offset, long timestamp) {}
+
+ private static final class Search {
+        /** Or {@link ListOffsetsRequest#MAX_TIMESTAMP}. */
+ final long timeMillis;
+
+
         final CompletableFuture<ListOffsetsPartitionResponse> result = new CompletableFuture<>();
 
         /** Null until reading begins. */
@@ -47,13 +51,25 @@ final class TimestampSearches {
         @Nullable
         Future<?> expiry;
 
-        Search(long timeMillis, long nextOffset) {
+        /** In a search for the largest timestamp, the first record with the largest so far. */
+        @Nullable
+        Found largest;
+
+        Search(long timeMillis) {
             this.timeMillis = timeMillis;
-            this.nextOffset = nextOffset;
+        }
+
+        /** One that has ended is taken up where it stopped, because the log may have grown or been trimmed since. */
+        Search resumed() {
+            var next = new Search(timeMillis);
+            next.nextOffset = nextOffset;
+            next.largest = largest;
+            return next;
         }
     }
 
     private final GatewayApp app;
+ private final TimestampLead lead;
     private final MemoryShare memory;
     private final ScheduledExecutorService thread;
     private final Feed feed;
@@ -61,7 +77,7 @@ final class TimestampSearches {
     private boolean isClosed;
 
     TimestampSearches(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread) {
-        this.app = app;
+        this.app = app; this.lead = app.policy().timestampLead();
         this.memory = memory;
         this.thread = thread;
         this.feed = new Feed(app, thread, _ -> drain());
@@ -69,15 +85,12 @@ final class TimestampSearches {
 
     CompletableFuture<ListOffsetsPartitionResponse> find(TopicPartition partition, long timeMillis) {
         Search earlier = searches.get(partition);
-        Search search = earlier != null && earlier.timeMillis == timeMillis && !earlier.result.isDone()
-                ? earlier
-                // One that has ended is taken up where it stopped, because the log may have grown or been trimmed
-                // since.
-                : begin(
-                        partition,
-                        new Search(
-                                timeMillis,
-                                earlier != null && earlier.timeMillis == timeMillis ? earlier.nextOffset : 0));
+        Search search;
+        if (earlier == null || earlier.timeMillis != timeMillis) {
+            search = begin(partition, new Search(timeMillis));
+        } else {
+            search = earlier.result.isDone() ? begin(partition, earlier.resumed()) : earlier;
+        }
         if (search.expiry != null) {
             search.expiry.cancel(false);
         }
@@ -91,18 +104,36 @@ final class TimestampSearches {
             Objects.requireNonNull(replaced.expiry).cancel(false);
             fail(partition, replaced, new ReplicaNotAvailableException("Another search has taken its place."));
         }
-        // In this order, the end covers all that was acknowledged before the request, and the start skips nothing below
-        // that end.
+        locate(partition, search);
+        return search;
+    }
+
+    /** In this order, the end covers all that was acknowledged before the request, and the start skips nothing below that end. */
+    private void locate(TopicPartition partition, Search search) {
+        search.span = null;
         var _ = app.client()
                 .spanOfOffsets(partition)
-                .thenCompose(span -> app.client()
-                        .offsetAt(partition, Math.max(0, search.timeMillis - CLOCK_LEAD_MILLIS))
-                        .thenAcceptAsync(first -> read(partition, search, span, first), thread))
+                .thenComposeAsync(
+                        span -> firstCandidate(partition, search, span)
+                                .thenAcceptAsync(first -> read(partition, search, span, first), thread),
+                        thread)
                 .exceptionally(error -> {
                     search.result.completeExceptionally(error);
                     return null;
                 });
-        return search;
+    }
+
+    /** The largest timestamp is at least that of the last record, so that one is read first, and bounds the rest of the search. */
+    private CompletableFuture<Long> firstCandidate(TopicPartition partition, Search search, LogSpan span) {
+        if (search.largest != null && !span.holds(search.largest.offset)) {
+            search.largest = null;
+        }
+        long leastMillis = search.largest == null ? search.timeMillis : search.largest.timestamp;
+        if (leastMillis == ListOffsetsRequest.MAX_TIMESTAMP) {
+            search.nextOffset = 0;
+            return CompletableFuture.completedFuture(Math.max(span.start().nextOffset(), span.end().nextOffset() - 1));
+        }
+        return app.client().offsetAt(partition, lead.firstCertifiedFor(leastMillis));
     }
 
     private void read(TopicPartition partition, Search search, LogSpan span, long firstOffset) {
@@ -129,7 +160,7 @@ final class TimestampSearches {
                     search,
                     new ReplicaNotAvailableException("Too few members answer to tell where the log ends."));
         } else {
-            finish(partition, search, new ListOffsetsPartitionResponse());
+            finish(partition, search, search.largest);
         }
     }
 
@@ -138,13 +169,9 @@ final class TimestampSearches {
         feed.setPaused(true);
         for (Object news; (news = feed.poll()) != null; ) {
             switch (news) {
-                case Message message ->
-                    inspect(message, OutgoingBatch.timestampOf(message.content(), message.timeMillis()));
-                case Feed.Unreadable sealed ->
-                    inspect(sealed.message(), sealed.message().timeMillis());
-                case Gap gap ->
-                    readingIn(gap.topicPartition())
-                            .ifPresent(search -> advance(gap.topicPartition(), search, gap.toOffset()));
+                case Message message -> inspect(message, lead.shown(message.content().timestampMillis(), message.timeMillis()));
+                case Feed.Unreadable sealed -> inspect(sealed.message(), sealed.message().timeMillis());
+                case Gap gap -> readingIn(gap.topicPartition()).ifPresent(search -> skip(gap, search));
                 default ->
                     searches.forEach((partition, search) ->
                             fail(partition, search, new ReplicaNotAvailableException("Reading was interrupted.")));
@@ -163,22 +190,38 @@ final class TimestampSearches {
         TopicPartition partition = message.topicPartition();
         readingIn(partition)
                 .filter(search -> search.nextOffset == message.offset())
-                .ifPresent(search -> {
-                    if (timestamp >= search.timeMillis) {
-                        finish(
-                                partition,
-                                search,
-                                new ListOffsetsPartitionResponse()
-                                        .setOffset(message.offset())
-                                        .setTimestamp(timestamp));
-                    } else {
-                        advance(partition, search, message.offset() + 1);
-                    }
-                });
+                .ifPresent(search -> consider(partition, search, new Found(message.offset(), timestamp)));
     }
 
-    private void finish(TopicPartition partition, Search search, ListOffsetsPartitionResponse answer) {
-        if (search.result.complete(answer)) {
+    private void consider(TopicPartition partition, Search search, Found next) {
+        Found largest = search.largest;
+        if (largest != null) {
+            if (next.timestamp > largest.timestamp || (next.timestamp == largest.timestamp && next.offset < largest.offset)) {
+                search.largest = next;
+            }
+            advance(partition, search, next.offset + 1);
+        } else if (search.timeMillis == ListOffsetsRequest.MAX_TIMESTAMP) {
+            search.largest = next;
+            search.nextOffset = 0;
+            locate(partition, search);
+        } else if (next.timestamp >= search.timeMillis) {
+            finish(partition, search, next);
+        } else {
+            advance(partition, search, next.offset + 1);
+        }
+    }
+
+    private void skip(Gap gap, Search search) {
+        if (search.largest != null && search.largest.offset < gap.toOffset()) {
+            fail(gap.topicPartition(), search, new ReplicaNotAvailableException("The record has just expired."));
+        } else {
+            advance(gap.topicPartition(), search, gap.toOffset());
+        }
+    }
+
+    private void finish(TopicPartition partition, Search search, @Nullable Found found) {
+        var answer = new ListOffsetsPartitionResponse();
+        if (search.result.complete(found == null ? answer : answer.setOffset(found.offset).setTimestamp(found.timestamp))) {
             feed.unsubscribe(partition);
         }
     }

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.produce;
 
+import org.tallystick.gateway.wire.TimestampLead;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -17,12 +18,12 @@ import org.tallystick.gateway.wire.MemoryShare;
  */
 final class BatchIntake {
     private final MemoryShare memory;
+ private final TimestampLead lead;
     private final ScheduledExecutorService thread;
     private CompletableFuture<Boolean> taken = CompletableFuture.completedFuture(false);
     private boolean isClosed;
 
-    BatchIntake(MemoryShare memory, ScheduledExecutorService thread) {
-        this.memory = memory;
+    BatchIntake(MemoryShare memory, TimestampLead lead, ScheduledExecutorService thread) { this.memory = memory; this.lead = lead;
         this.thread = thread;
     }
 
@@ -43,7 +44,8 @@ final class BatchIntake {
             var _ = thread.schedule(() -> waited.complete(null), waitNanos, TimeUnit.NANOSECONDS);
             return waited.thenCompose(_ -> take(records, sender, deadline, mayWait));
         }
-        IncomingBatch batch = IncomingBatch.of(records, sender, memory.unpacking());
+        long latestMillis = lead.latestAt(System.currentTimeMillis());
+ IncomingBatch batch = IncomingBatch.of(records, sender, latestMillis, memory.unpacking());
         if (batch.refusal() != null) {
             return CompletableFuture.completedFuture(batch);
         }
@@ -56,7 +58,7 @@ final class BatchIntake {
         // The records are let go of while there is no memory for them, and are unpacked again.
         return Futures.on(thread, taken.completeOnTimeout(false, deadline.leftNanos(), TimeUnit.NANOSECONDS))
                 .thenApply(isTaken -> isTaken
-                        ? IncomingBatch.of(records, sender, memory.unpacking())
+                        ? IncomingBatch.of(records, sender, latestMillis, memory.unpacking())
                         : IncomingBatch.refused(
                                 records, sender, new NotEnoughReplicasException(memory.describeLack())));
     }

@@ -51,10 +51,6 @@ record IncomingBatch(
     private static final int MAX_RECORDS = 100_000;
     private static final int MAX_HEADERS = 400_000;
 
-    /** Any present time in microseconds or nanoseconds is beyond it. */
-    private static final long MAX_TIMESTAMP_MILLIS =
-            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
-
     private static final int BYTES_AROUND_A_RECORD = 256;
     private static final int BYTES_AROUND_A_HEADER = 96;
 
@@ -83,8 +79,11 @@ record IncomingBatch(
         return refused(onlyBatchOf(records), sender, why);
     }
 
-    /** @throws ApiException with the error for the client */
-    static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender, UnpackingAllowance allowance) {
+    /**
+     * @param latestMillis a later timestamp is refused
+     * @throws ApiException with the error for the client
+     */
+    static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender, long latestMillis, UnpackingAllowance allowance) {
         try {
             DefaultRecordBatch batch = onlyBatchOf(records);
             int count = Objects.requireNonNull(batch.countOrNull());
@@ -97,9 +96,9 @@ record IncomingBatch(
                     .limit(batch.sizeInBytes())
                     .position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
             if (!batch.isCompressed()) {
-                return read(batch, count, body, sender, _ -> {});
+                return read(batch, count, body, sender, latestMillis, _ -> {});
             }
-            return unpack(batch, count, body, sender, allowance);
+            return unpack(batch, count, body, sender, latestMillis, allowance);
         } catch (ApiException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
@@ -129,7 +128,7 @@ record IncomingBatch(
 
     /** Kafka's own iterators would allocate whatever a compressed record claims to need. */
     private static IncomingBatch unpack(
-            DefaultRecordBatch batch, int count, ByteBuffer packed, ClientSoftware sender, UnpackingAllowance allowance)
+            DefaultRecordBatch batch, int count, ByteBuffer packed, ClientSoftware sender, long latestMillis, UnpackingAllowance allowance)
             throws IOException {
         boolean isSnappy = batch.compressionType() == CompressionType.SNAPPY;
         long claimed = isSnappy ? ClaimedSizes.ofSnappy(packed) : 0;
@@ -140,13 +139,13 @@ record IncomingBatch(
         allowance.spend(claimed);
         try (InputStream unpacked = batch.recordInputStream(BUFFERS.get())) {
             byte[] body = (isSnappy ? unpacked : allowance.spendingOn(unpacked)).readNBytes(MAX_UNPACKED_BYTES + 1);
-            return read(batch, count, ByteBuffer.wrap(body), sender, allowance::spend);
+            return read(batch, count, ByteBuffer.wrap(body), sender, latestMillis, allowance::spend);
         }
     }
 
     /** @param onGrowth hears how much more than their bytes the records will take */
     private static IncomingBatch read(
-            DefaultRecordBatch batch, int count, ByteBuffer body, ClientSoftware sender, LongConsumer onGrowth) {
+            DefaultRecordBatch batch, int count, ByteBuffer body, ClientSoftware sender, long latestMillis, LongConsumer onGrowth) {
         if (body.remaining() > MAX_UNPACKED_BYTES) {
             return refused(batch, sender, tooLarge());
         }
@@ -159,12 +158,12 @@ record IncomingBatch(
         var contents = new ArrayList<Content>(count);
         for (int i = 0; i < count; i++) {
             DefaultRecord record = DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null);
-            if (record.timestamp() > MAX_TIMESTAMP_MILLIS) {
+            if (record.timestamp() > latestMillis) {
                 return refused(
                         batch,
                         sender,
                         new InvalidTimestampException("A timestamp is in milliseconds since 1970, and "
-                                + record.timestamp() + " is beyond the year 9999."));
+                                + record.timestamp() + " is further ahead than the gateway's --timestamp-lead allows."));
             }
             contents.add(contentOf(record));
         }

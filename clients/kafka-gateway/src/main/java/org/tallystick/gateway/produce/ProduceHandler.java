@@ -144,7 +144,7 @@ public final class ProduceHandler {
         private Connection(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow, GroupWaits waits) {
             this.waits = waits;
             this.itsThread = itsThread;
-            this.intake = new BatchIntake(memory, itsThread);
+            this.intake = new BatchIntake(memory, app.policy().timestampLead(), itsThread);
             this.inflow = inflow;
             this.plainOrder = plain.connect(inflow::hangUp);
             this.order = new StepQueue(itsThread);

@@ -1,5 +1,10 @@
 package org.tallystick.acceptance.kafka;
 
+import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.Admin;
+import java.nio.charset.StandardCharsets;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -98,6 +103,71 @@ class OffsetsByTimeTest {
                                     0,
                                     gatewayRig.log(partition.topic()).getFirst().timeMillis()));
         }
+    }
+
+    @Test
+    void aRecordThatIsStampedAheadIsFoundAndHasTheLargestTimestamp() throws Exception {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        long now = System.currentTimeMillis();
+        long ahead = now + Duration.ofMinutes(59).toMillis();
+        try (var producer = gatewayRig.producer();
+                Admin admin = Admin.create(gatewayRig.settings())) {
+            assertThat(lookUp(admin, partition, OffsetSpec.maxTimestamp())).containsExactly(-1L, -1L);
+            for (long stamp : List.of(now, ahead - 1, ahead, ahead, now - 1)) {
+                producer.send(new ProducerRecord<>(partition.topic(), 0, stamp, null, "due")).get();
+            }
+
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(ahead - 2))).containsExactly(1L, ahead - 1);
+            assertThat(lookUp(admin, partition, OffsetSpec.maxTimestamp())).containsExactly(2L, ahead);
+            producer.send(new ProducerRecord<>(partition.topic(), 0, ahead + 1, null, "later")).get();
+            assertThat(lookUp(admin, partition, OffsetSpec.maxTimestamp())).containsExactly(5L, ahead + 1);
+        }
+    }
+
+    @Test
+    void aTimestampBeyondTheLeadIsNeitherTakenNorShownSoNoLookUpPassesOverOne() throws Exception {
+        long nextYear = Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
+        TopicPartition partition = withANativeRecordStamped(nextYear);
+        long certified = gatewayRig.log(partition.topic()).getFirst().timeMillis();
+        try (var producer = gatewayRig.producer();
+                var consumer = gatewayRig.consumer("auto.offset.reset=earliest");
+                Admin admin = Admin.create(gatewayRig.settings())) {
+            assertThatThrownBy(producer.send(new ProducerRecord<>(partition.topic(), 0, nextYear, null, "due"))::get)
+                    .hasCauseInstanceOf(InvalidTimestampException.class);
+            consumer.assign(List.of(partition));
+            var shown = GatewayRig.poll(consumer, 1).getFirst();
+
+            assertThat(shown.timestamp()).isEqualTo(certified);
+            assertThat(shown.headers().lastHeader("tallystick.timestamp").value())
+                    .asString(StandardCharsets.UTF_8).isEqualTo(Long.toString(nextYear));
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(certified))).containsExactly(0L, certified);
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(certified + 1))).containsExactly(-1L, -1L);
+        }
+    }
+
+    @Test
+    void aGatewayWithoutThatLimitSearchesTheWholeLog() throws Exception {
+        long nextYear = Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
+        TopicPartition partition = withANativeRecordStamped(nextYear);
+        int port = GatewayRig.freePort();
+        try (var _ = gatewayRig.startGateway(port, gatewayRig.newProfile(0, "planner"), "--timestamp-lead unlimited").awaitOutput("ready:");
+                Admin admin = Admin.create(gatewayRig.settings("bootstrap.servers=127.0.0.1:" + port))) {
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(nextYear))).containsExactly(0L, nextYear);
+        }
+    }
+
+    private static TopicPartition withANativeRecordStamped(long millis) {
+        String topic = gatewayRig.topic(1);
+        try (Publisher publisher = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT)) {
+            publisher.send(OutgoingMessage.ofText(topic, "due").withTimestamp(millis)).join();
+        }
+        return new TopicPartition(topic, 0);
+    }
+
+    /** The offset and the timestamp. */
+    private static List<Long> lookUp(Admin admin, TopicPartition partition, OffsetSpec asked) throws Exception {
+        var found = admin.listOffsets(Map.of(partition, asked)).partitionResult(partition).get();
+        return List.of(found.offset(), found.timestamp());
     }
 
     private static void assertNoOffsetForTomorrow(TopicPartition partition) {
