@@ -85,8 +85,7 @@ public final class ReplicaGauges {
         String own = catalog.roster().memberName(env.self());
         return catalog.decisions().all().stream()
                 .filter(decision -> decision.stateAt(env.wallMillis()) == Decision.State.OPEN
-                        && !decision.side(true, catalog.roster()).contains(own)
-                        && !decision.side(false, catalog.roster()).contains(own))
+                        && decision.awaitsVoteOf(own, catalog.roster()))
                 .count();
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.governance.DeletionRequest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +82,14 @@ public final class Governance {
         return read(Catalog::roster)
                 .thenCompose(roster -> submit(MotionVote.sign(
                         roster.value().exchange(), authority, motion, memberOf(authority, roster.value()), approves)));
+    }
+
+    /**
+     * Opens a proposal to delete one of this member's topics, unless one that an app has asked for is open. Any app may that may create
+     * topics. It is no vote: the proposal passes only with a quorum that includes this member.
+     */
+    public CompletableFuture<Decision> requestDeletion(String topic) {
+        return client.call(() -> driver.engine.admin().request(new DeletionRequest(topic)));
     }
 
     /** For a proposal that was signed elsewhere. */

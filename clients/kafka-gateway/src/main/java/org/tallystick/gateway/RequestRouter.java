@@ -116,7 +116,7 @@ final class RequestRouter implements RequestHandler {
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
             case CreatePartitionsRequest grow -> PartitionAdmin.grow(app, grow);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
-            case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
+            case DeleteTopicsRequest delete -> TopicAdmin.proposeDeletion(app, delete);
             // librdkafka would wait in silence for a broker that offers this.
             case ConsumerGroupHeartbeatRequest _ ->
                 CompletableFuture.completedFuture(new ConsumerGroupHeartbeatResponseData()

@@ -135,7 +135,7 @@ final class GovernanceView {
                 decision.stateAt(nowMillis),
                 decision.proposer(),
                 decision.motion().reason(),
-                decision.countedVotes().getFirst().timeMillis(),
+                decision.opening().timeMillis(),
                 decision.motion().expiresAtMillis(),
                 decision.side(true, catalog.roster()),
                 decision.side(false, catalog.roster()),

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.governance.DeletionRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -116,6 +117,17 @@ public final class AdminEngine {
                 catalog -> record.approval().isValidIn(catalog.roster())
                         ? MotionEffect.of(record.motion().changes(), catalog).objection()
                         : "it is not signed by the present authority key of a member");
+    }
+
+    /** Likewise while an earlier request's proposal is open. */
+    public CompletableFuture<Decision> request(DeletionRequest request) {
+        return submit(
+                request,
+                "request",
+                catalog -> catalog.decisions()
+                        .openedBy(request, Math.max(scheduler.wallMillis(), catalog.head().timeMillis()))
+                        .filter(decision -> request.objectionTo(app, catalog) == null),
+                catalog -> request.objectionTo(app, catalog));
     }
 
     /** Likewise for a vote that has been counted already. */

@@ -1,5 +1,8 @@
 package org.tallystick.gateway.admin;
 
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.tallystick.ledger.governance.Decision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +43,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.roster.Names;
 
-/** Creates and describes topics, under the exchange's own rules. */
+/** Creates and describes topics, and proposes to delete them, under the exchange's own rules. */
 public final class TopicAdmin {
 
     /** What a dry run has found, by the topics' names. */
@@ -64,7 +67,7 @@ public final class TopicAdmin {
 
     public static ApiException needsAProposal() {
         return new PolicyViolationException(
-                "No app can delete or change a topic by itself. Ask your member to propose it with `tally proposal`; a quorum of members must approve whatever could destroy or expose data.");
+                "No app can delete records or change a topic by itself. Ask your member to propose it with `tally propose`; a quorum of members must approve whatever could destroy or expose data.");
     }
 
     static ApiException noAssignments() {
@@ -72,15 +75,30 @@ public final class TopicAdmin {
                 "Every member holds every partition, so replicas cannot be assigned.");
     }
 
-    /** Kafka's own way of refusing this request drops the reason. */
-    public static ApiMessage refuse(DeleteTopicsRequest request) {
-        var answer = (DeleteTopicsResponseData)
-                request.getErrorResponse(needsAProposal()).data();
-        answer.responses()
-                .forEach(topic -> topic.setErrorMessage(
-                        "Nothing was deleted, because that takes a quorum of members. Whoever holds your member's authority key can ask them with `tally propose delete-topic "
-                                + topic.name() + "`."));
-        return answer;
+    /** The answer is an error even if a proposal is opened, because a client would take success to mean that the topic is gone. */
+    public static CompletableFuture<DeleteTopicsResponseData> proposeDeletion(GatewayApp app, DeleteTopicsRequest request) {
+        return Futures.forEach(
+                        request.topicNames().stream().distinct().toList(),
+                        name -> app.topic(name)
+                                .thenCompose(_ -> app.client().governance().requestDeletion(name))
+                                .handle((proposal, error) -> error == null ? awaitsVotes(name, proposal) : notProposed(error))
+                                .thenApply(answer -> new DeletableTopicResult()
+                                        .setName(name)
+                                        .setErrorCode(KafkaErrors.codeOf(answer))
+                                        .setErrorMessage(answer.getMessage())))
+                .thenApply(results -> new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(results)));
+    }
+
+    private static ApiException awaitsVotes(String topic, Decision proposal) {
+        return new PolicyViolationException("Proposal " + proposal.number() + " to delete " + topic
+                + " is open. The topic stays until a quorum of members, yours among them, has run `tally proposal approve "
+                + proposal.number() + "`.");
+    }
+
+    private static ApiException notProposed(Throwable error) {
+        return KafkaErrors.is(Failure.NO_EFFECT, error)
+                ? new PolicyViolationException(KafkaErrors.causeOf(error).getMessage())
+                : KafkaErrors.asKafkas(error);
     }
 
     public static CompletableFuture<CreateTopicsResponseData> create(

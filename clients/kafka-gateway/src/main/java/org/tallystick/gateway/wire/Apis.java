@@ -30,14 +30,13 @@ public final class Apis {
             Map.entry(ApiKeys.SASL_AUTHENTICATE, 2),
             Map.entry(ApiKeys.API_VERSIONS, 4),
             Map.entry(ApiKeys.CREATE_TOPICS, 7),
-            Map.entry(ApiKeys.CREATE_PARTITIONS, 3),
+            Map.entry(ApiKeys.DELETE_TOPICS, 5), Map.entry(ApiKeys.CREATE_PARTITIONS, 3),
             Map.entry(ApiKeys.INIT_PRODUCER_ID, 4),
             Map.entry(ApiKeys.DESCRIBE_CONFIGS, 4),
             Map.entry(ApiKeys.DESCRIBE_CLUSTER, 1),
             // Taken only to say why they are refused.
             Map.entry(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1),
             Map.entry(ApiKeys.DESCRIBE_ACLS, 3),
-            Map.entry(ApiKeys.DELETE_TOPICS, 5),
             Map.entry(ApiKeys.DELETE_RECORDS, 2),
             Map.entry(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 1)));
 

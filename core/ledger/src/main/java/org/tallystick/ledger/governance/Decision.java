@@ -17,8 +17,7 @@ import org.tallystick.ledger.roster.Roster;
  */
 public record Decision(
         int number,
-        Motion motion,
-        State state,
+        Motion motion, Opening opening, State state,
         List<CountedVote> countedVotes,
         long height,
         List<Difference> differences,
@@ -41,7 +40,10 @@ public record Decision(
         }
     }
 
-    /** @param voter as the roster had it then */
+    /** @param app the name of the app whose {@link DeletionRequest} opened it, or null if the member's authority did */
+ public record Opening(String member, @Nullable String app, long timeMillis) {}
+
+ /** @param voter as the roster had it then */
     public record CountedVote(Member voter, MotionVote vote, long height, long timeMillis) {}
 
     public Decision {
@@ -49,8 +51,21 @@ public record Decision(
         differences = List.copyOf(differences);
     }
 
+    /** The member, or else {@code MEMBER/APP}. */
     public String proposer() {
-        return countedVotes.get(0).voter().name();
+        return opening.app == null ? opening.member : opening.member + "/" + opening.app;
+    }
+
+    /** False while only an app has asked for it, and its member has not approved. */
+    public boolean isBacked(Roster roster) {
+        return opening.app == null || side(true, roster).contains(opening.member);
+    }
+
+    /** Whether that member has yet to vote. An app's request concerns the others only once its own member backs it. */
+    public boolean awaitsVoteOf(String member, Roster roster) {
+        return (isBacked(roster) || member.equals(opening.member))
+                && !side(true, roster).contains(member)
+                && !side(false, roster).contains(member);
     }
 
     /** The log notes an expiry only when somebody votes too late. */

@@ -18,6 +18,7 @@ public final class Decisions {
     private final Catalog catalog;
     private final List<Decision> all = new ArrayList<>();
     private final Map<Digest, Integer> numbers = new HashMap<>();
+ private final Map<DeletionRequest, Integer> lastRequested = new HashMap<>();
 
     Decisions(Catalog catalog) {
         this.catalog = catalog;
@@ -59,17 +60,46 @@ public final class Decisions {
         if (!approval.isValidIn(catalog.roster())) {
             return "the proposal is not signed by its member's authority";
         }
-        all.add(new Decision(
+        count(add(record.motion(), null), approval);
+        return null;
+    }
+
+    /** Returns why the record has no effect, or null if it has one. */
+    @Nullable
+    String open(DeletionRequest request, AppId app) {
+        String objection = request.objectionTo(app, catalog);
+        if (objection != null) {
+            return objection;
+        }
+        Motion motion = request.motionOf(app, catalog.head());
+        if (numbers.containsKey(motion.digest()) || openedBy(request, catalog.head().timeMillis()).isPresent()) {
+            return "the proposal is in the log already";
+        }
+        lastRequested.put(request, add(motion, app.name()).number());
+        return null;
+    }
+
+    /** The motion of such a request, if one is open at that time. */
+    public Optional<Decision> openedBy(DeletionRequest request, long millis) {
+        return numbered(lastRequested.getOrDefault(request, 0))
+                .filter(decision -> decision.stateAt(millis).isPending());
+    }
+
+    private Decision add(Motion motion, @Nullable String app) {
+        ChainHead head = catalog.head();
+        var opened = new Decision(
                 all.size() + 1,
-                record.motion(),
+                motion,
+                new Decision.Opening(catalog.roster().memberName(motion.proposer()), app, head.timeMillis()),
                 Decision.State.OPEN,
                 List.of(),
-                catalog.head().height(),
-                List.of(),
-                null));
-        numbers.put(approval.motion(), all.size());
-        count(all.get(all.size() - 1), approval);
-        return null;
+                head.height(),
+                // Otherwise the proposer's approval follows at once, and brings them.
+                app == null ? List.of() : MotionEffect.of(motion.changes(), catalog).differences(),
+                null);
+        all.add(opened);
+        numbers.put(motion.digest(), opened.number());
+        return opened;
     }
 
     /** Returns why the record has no effect, or null if it has one. */
@@ -113,14 +143,13 @@ public final class Decisions {
                 catalog.roster().members().get(motionVote.member()), motionVote, head.height(), head.timeMillis()));
         var motionEffect = MotionEffect.of(before.motion().changes(), catalog);
         var counted = new Decision(
-                before.number(), before.motion(), before.state(), countedVotes, before.height(), List.of(), null);
+                before.number(), before.motion(), before.opening(), before.state(), countedVotes, before.height(), List.of(), null);
         Decision.State state = judge(counted, motionVote, motionEffect);
         all.set(
                 before.number() - 1,
                 new Decision(
                         before.number(),
-                        before.motion(),
-                        state,
+                        before.motion(), before.opening(), state,
                         countedVotes,
                         state == Decision.State.OPEN ? before.height() : head.height(),
                         motionEffect.differences(),
@@ -152,8 +181,7 @@ public final class Decisions {
     private Decision close(Decision decision, Decision.State state, @Nullable String objection) {
         return new Decision(
                 decision.number(),
-                decision.motion(),
-                state,
+                decision.motion(), decision.opening(), state,
                 decision.countedVotes(),
                 catalog.head().height(),
                 decision.differences(),
@@ -169,7 +197,7 @@ public final class Decisions {
             return Decision.State.FAILED;
         }
         if (last.approves()) {
-            if (!motionEffect.passesWith(decision.side(true, roster))) {
+            if (!decision.isBacked(roster) || !motionEffect.passesWith(decision.side(true, roster))) {
                 return Decision.State.OPEN;
             }
             return decision.motion().changes().get(0) instanceof ChangeSeat

@@ -31,6 +31,9 @@ public final class GovernanceShares {
     /** Every replayer keeps a proposal and its effects for ever, which takes up to 30 times its length in memory. */
     private static final int PROPOSAL_WEIGHT = 8;
 
+    /** What a signed proposal has besides. An app's request takes as much memory as that would. */
+    private static final int BYTES_AROUND_A_CHANGE = 128;
+
     /** For the header and signature of a slice whose app has the longest name. */
     private static final int MAX_SLICE_OVERHEAD_BYTES = 640;
 
@@ -99,8 +102,11 @@ public final class GovernanceShares {
     }
 
     private static long surchargeFor(ByteBuffer record) {
-        boolean isProposal = record.hasRemaining() && record.get(record.position()) == OpenMotion.TYPE;
-        return RECORD_OVERHEAD_BYTES + (isProposal ? (PROPOSAL_WEIGHT - 1L) * record.remaining() : 0);
+        return RECORD_OVERHEAD_BYTES + switch (record.hasRemaining() ? record.get(record.position()) : 0) {
+            case OpenMotion.TYPE -> (PROPOSAL_WEIGHT - 1L) * record.remaining();
+            case DeletionRequest.TYPE -> (PROPOSAL_WEIGHT - 1L) * (record.remaining() + BYTES_AROUND_A_CHANGE);
+            default -> 0;
+        };
     }
 
     /** The size of the member's share for its authority, or else for its apps. */

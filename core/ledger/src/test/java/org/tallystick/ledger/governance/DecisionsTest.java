@@ -108,7 +108,60 @@ class DecisionsTest {
     }
 
     @Test
-    void anOwnAffairCarriesNothingElseWithIt() {
+    void anAppsRequestIsNoVoteAndPassesOnlyWithAQuorumThatIncludesItsMember() {
+        Motion backed = requestDeletion(OWN);
+        approve(backed, CUSTOMS, 1, 2, 3);
+        assertThat(stateOf(backed)).isEqualTo(State.OPEN);
+        approve(backed, 4);
+        assertThat(catalog.topic(OWN)).isEmpty();
+
+        Motion unbacked = requestDeletion(COMMON);
+        Decision opened = catalog.decisions().on(unbacked.digest()).orElseThrow();
+        assertThat(opened.proposer()).isEqualTo("customs/admin");
+        assertThat(NAMES).filteredOn(member -> opened.awaitsVoteOf(member, roster)).containsExactly("customs");
+        approve(unbacked, 1, 2, 3, 4, 5, 6);
+        assertThat(stateOf(unbacked)).isEqualTo(State.OPEN);
+        approve(unbacked, CUSTOMS);
+        assertThat(catalog.topic(COMMON)).isEmpty();
+    }
+
+    @Test
+    void aTopicHasOneOpenRequestAtATime() {
+        Motion first = requestDeletion(OWN);
+        assertThat(log(CUSTOMS, new DeletionRequest(OWN))).containsExactly("the proposal is in the log already");
+        reject(first, CUSTOMS);
+        assertThat(stateOf(first)).isEqualTo(State.REJECTED);
+
+        timeMillis = requestDeletion(OWN).expiresAtMillis() + 1;
+        requestDeletion(OWN);
+        assertThat(catalog.decisions().all()).hasSize(3);
+    }
+
+    @Test
+    void onlyTheOwnersAppsThatMayCreateTopicsCanRequestADeletion() {
+        assertThat(log(PORT, new DeletionRequest(COMMON))).singleElement().asString().contains("belongs to customs");
+        assertThat(log(CUSTOMS, new DeletionRequest("none"))).singleElement().asString().contains("no topic");
+        propose(CUSTOMS, new SetCreators("customs", AppSet.NOBODY));
+        assertThat(log(CUSTOMS, new DeletionRequest(OWN))).singleElement().asString().contains("does not let its app");
+        assertThat(catalog.decisions().all()).hasSize(1);
+    }
+
+    @Test
+    void suchARecordInALogOfTheFirstLevelStaysWithoutEffect() {
+        catalog = new Catalog(roster);
+        level = FormatLevel.FIRST;
+        assertThat(log(CUSTOMS, new CreateTopic(COMMON, 1))).isEmpty();
+
+        assertThat(log(CUSTOMS, new DeletionRequest(COMMON))).containsExactly("it is no governance command");
+    }
+
+    private Motion requestDeletion(String topic) {
+        var request = new DeletionRequest(topic);
+        assertThat(log(CUSTOMS, request)).isEmpty();
+        return catalog.decisions().openedBy(request, timeMillis).orElseThrow().motion();
+    }
+
+    @Test void anOwnAffairCarriesNothingElseWithIt() {
         assertThat(stateOf(propose(CUSTOMS, new Revoke("customs", "desk", null), new DeleteTopic(OWN))))
                 .isEqualTo(State.OPEN);
         assertThat(stateOf(propose(CUSTOMS, new Revoke("customs", "desk", null), new Revoke("bank", "teller", null))))

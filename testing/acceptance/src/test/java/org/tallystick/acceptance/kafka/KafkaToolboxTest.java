@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.kafka;
 
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.tallystick.ledger.crypto.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -170,7 +172,7 @@ class KafkaToolboxTest {
             assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get)
                     .hasCauseInstanceOf(SecurityDisabledException.class);
             assertThatThrownBy(admin.deleteTopics(List.of("old")).all()::get)
-                    .hasMessageContaining("tally propose delete-topic old");
+                    .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
 
             var broker = new ConfigResource(
                     ConfigResource.Type.BROKER,
@@ -182,7 +184,27 @@ class KafkaToolboxTest {
     }
 
     @Test
-    void aShareGroupFailsAtOnce() {
+    void deletingATopicOpensOneProposalAndOnlyAQuorumCarriesItOut() throws Exception {
+        String topic = rig.topic(1);
+        rig.produce(topic, 0, 1);
+        try (Admin admin = Admin.create(rig.settings())) {
+            for (int tries = 0; tries < 2; tries++) {
+                assertThatThrownBy(admin.deleteTopics(List.of(topic)).all()::get)
+                        .hasCauseInstanceOf(PolicyViolationException.class)
+                        .hasMessageContainingAll("Proposal 1 to delete " + topic + " is open", "tally proposal approve 1");
+            }
+        }
+        assertThat(rig.tally("proposal show 1 --profile " + rig.profile).finish().succeeded().out())
+                .contains("Proposal 1 by customs/kafka-app: open", "(deleted)", "and has 0");
+        Digest motion = rig.client.governance().readProven(catalog -> catalog.decisions().all().getFirst().motion().digest()).join();
+        for (int member = 0; member < 5; member++) {
+            assertThat(rig.log(topic)).hasSize(1);
+            rig.client.governance().vote(rig.exchange.authority(member), motion, true).join();
+        }
+        assertThat(rig.client.listTopics().join().topics()).map(Topic::name).doesNotContain(topic);
+    }
+
+    @Test void aShareGroupFailsAtOnce() {
         try (var consumer = new KafkaShareConsumer<>(
                 rig.settings("group.id=queue"), new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(rig.topic(1)));
