@@ -4,7 +4,9 @@
 
 **Topics on first use** are on in `tally dev` and off elsewhere. Kafka's consumers ask for creation by default too. A mistyped name would take partitions from the member's share until a quorum deleted it, and could never be used again.
 
-**Deleting a topic opens no proposal.** A proposal is signed by the member's authority key, which also issues credentials and votes. A gateway that held it would let any of its users speak for the member. The refusal gives the command instead.
+**Deleting a topic opens a proposal with no vote.** At first it opened none, because a proposal was signed by the member's authority key, which also issues credentials and votes. A gateway that held it would let any of its users speak for the member.
+So an app's request is now a record of its own. The proposal cannot pass without the app's member, and raises the other members' alert only once that has approved. A topic has one such proposal open at a time, and it costs as much of the log's share as a signed one.
+The answer is still an error. After a success, tools wait for the topic to vanish, or create it again.
 
 **A new partition is read from its start** by a group that has offsets in the earlier ones. Kafka skips what came before the consumer heard of it. The price is that a new group which starts at the end, and has committed in only some partitions of a topic that grew long ago, reads the added ones whole.
 
@@ -30,13 +32,28 @@ The largest timestamp used to be answered with the last record, which was wrong 
 
 The twin topic of receipts shows certified times as its timestamps, so it keeps the old look-up with no switch. A search goes on between the client's retries, so a long one does not hold the connection.
 
+## The guide, tried as a new user
+
+`from-kafka.md` was followed command by command, by a model that had not written it. The old cluster was one Kafka 4.4 broker with 3,000 orders in three partitions, of which the group `billing` had read 2,500.
+The exchange had seven nodes and two gateways. Kafka's shell scripts were stood in for by one-line scripts that start the same classes.
+
+| Step | What happened | Mend |
+|---|---|---|
+| Moving the consumers | **The group skipped its 500 unread orders, with no error,** though the guide said that it would skip nothing. MirrorMaker's first note of that partition was for offset 487, and the group was at 457, so it copied no offset. The consumer then started at the end. The automated run had missed this, because its group was nearly caught up. | The guide demands `auto.offset.reset=earliest`, and says why. |
+| Looking at the copy | kcat said that the topic is unknown. It appeared 16 s later. | The guide says to wait, and which commands keep running. |
+| MirrorMaker's log | It warned that it could not alter the topic's settings. | `sync.topic.configs.enabled = false` |
+| A second member does the same | MirrorMaker creates `heartbeats` even when told to send none. The second member's gateway warned of that topic, and the copy was whole. | The guide says to ignore that. |
+| Moving the producers | Nothing said how to see that MirrorMaker has finished, or that producers need the new names. | Both are added. |
+
+Keys, headers, timestamps and partitions arrived unchanged.
+
 ## Other people's programs
 
 `tools/kafka-programs` runs Connect in distributed mode, MirrorMaker 2 and Streams, all 4.4.0, and Spring Kafka under Spring Boot 3.5.16 with the shaded client in the same app.
 All four passed at their first run, in 30 to 36 s each. Connect's sources and MirrorMaker are given `enable.idempotence=true`, as the guide says.
 
 librdkafka 2.14.1's own suite was run once in quick mode, against four nodes and a gateway with `--auto-create-topics 4`, and against one Kafka 4.4 broker. Tests of authentication, mocks and speed were left out, and it was built without TLS.
-Of the 77 that pass on Kafka, 12 do nothing in that mode. **Of the other 65, 60 pass here.** The suite is not among our tests, because it has to be built from its source.
+Of the 77 that pass on Kafka, 12 do nothing in that mode. **Of the other 65, 60 pass here.** `tools/kafka-programs librdkafka` now builds version 2.14.2 from its source, and runs them. Its list was made anew against Kafka, and again came to 65.
 
 | Test | Why it fails |
 |---|---|

@@ -1,11 +1,11 @@
 package org.tallystick.cli;
 
-import org.tallystick.gateway.wire.TimestampLead;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -69,7 +69,9 @@ final class GatewayTopicOptions {
                 Set.copyOf(commonTopics),
                 byUser("--publishers", publishers, hasUsers),
                 byUser("--readers", readers, hasUsers),
-                encrypts, partitionsOnFirstUse, new TimestampLead(timestampLeadMillis));
+                encrypts,
+                partitionsOnFirstUse,
+                new TimestampLead(timestampLeadMillis));
     }
 
     private static Map<String, AppSet> byUser(String option, List<String> given, boolean hasUsers) {

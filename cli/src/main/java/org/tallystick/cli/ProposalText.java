@@ -78,7 +78,11 @@ final class ProposalText {
         }
         return "Nothing has changed yet. It takes the approval of " + effect.whoCanGrant() + ", and has "
                 + decision.side(true, catalog.roster()).size() + "."
- + (decision.isBacked(catalog.roster()) ? "" : " An app has asked for it, and it cannot pass unless " + decision.opening().member() + " approves.") + "\nUntil "
+                + (decision.isBacked(catalog.roster())
+                        ? ""
+                        : " An app has asked for it, and it cannot pass unless "
+                                + decision.opening().member() + " approves.")
+                + "\nUntil "
                 + time(decision.motion().expiresAtMillis())
                 + ", a member can run: tally proposal approve " + decision.number() + " --authority FILE";
     }

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.governance.DeletionRequest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.DeletionRequest;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.MemberKey;

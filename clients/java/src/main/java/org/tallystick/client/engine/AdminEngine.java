@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.governance.DeletionRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +32,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.DeletionRequest;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.KeyRegistry;
@@ -125,7 +125,9 @@ public final class AdminEngine {
                 request,
                 "request",
                 catalog -> catalog.decisions()
-                        .openedBy(request, Math.max(scheduler.wallMillis(), catalog.head().timeMillis()))
+                        .openedBy(
+                                request,
+                                Math.max(scheduler.wallMillis(), catalog.head().timeMillis()))
                         .filter(decision -> request.objectionTo(app, catalog) == null),
                 catalog -> request.objectionTo(app, catalog));
     }

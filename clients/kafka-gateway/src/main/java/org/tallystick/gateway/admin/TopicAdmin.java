@@ -1,8 +1,5 @@
 package org.tallystick.gateway.admin;
 
-import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
-import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
-import org.tallystick.ledger.governance.Decision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +18,12 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
@@ -40,6 +38,7 @@ import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.roster.Names;
 
@@ -76,17 +75,20 @@ public final class TopicAdmin {
     }
 
     /** The answer is an error even if a proposal is opened, because a client would take success to mean that the topic is gone. */
-    public static CompletableFuture<DeleteTopicsResponseData> proposeDeletion(GatewayApp app, DeleteTopicsRequest request) {
+    public static CompletableFuture<DeleteTopicsResponseData> proposeDeletion(
+            GatewayApp app, DeleteTopicsRequest request) {
         return Futures.forEach(
                         request.topicNames().stream().distinct().toList(),
                         name -> app.topic(name)
                                 .thenCompose(_ -> app.client().governance().requestDeletion(name))
-                                .handle((proposal, error) -> error == null ? awaitsVotes(name, proposal) : notProposed(error))
+                                .handle((proposal, error) ->
+                                        error == null ? awaitsVotes(name, proposal) : notProposed(error))
                                 .thenApply(answer -> new DeletableTopicResult()
                                         .setName(name)
                                         .setErrorCode(KafkaErrors.codeOf(answer))
                                         .setErrorMessage(answer.getMessage())))
-                .thenApply(results -> new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(results)));
+                .thenApply(results ->
+                        new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(results)));
     }
 
     private static ApiException awaitsVotes(String topic, Decision proposal) {

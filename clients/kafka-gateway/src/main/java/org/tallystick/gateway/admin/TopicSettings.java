@@ -1,6 +1,5 @@
 package org.tallystick.gateway.admin;
 
-import org.tallystick.gateway.wire.TimestampLead;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
+import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
@@ -70,7 +70,8 @@ final class TopicSettings {
 
     private final TimestampLead lead;
 
- TopicSettings(Iterable<CreatableTopicConfig> asked, TimestampLead lead) { this.lead = lead;
+    TopicSettings(Iterable<CreatableTopicConfig> asked, TimestampLead lead) {
+        this.lead = lead;
         for (CreatableTopicConfig setting : asked) {
             require(setting.value() != null, setting.name() + " has no value.");
             values.put(setting.name(), setting.value().strip());
@@ -115,14 +116,18 @@ final class TopicSettings {
     }
 
     private void requireNoLimitOnAge(String name) {
- require(limit(name, 0) == Retention.UNLIMITED, name + " cannot be honoured, because no record is refused as too old. Leave it out.");
- }
+        require(
+                limit(name, 0) == Retention.UNLIMITED,
+                name + " cannot be honoured, because no record is refused as too old. Leave it out.");
+    }
 
- private void requireGatewaysLead(String name) {
- require(limit(name, 0) == lead.millis(), name + " cannot differ from the gateway's --timestamp-lead, which holds for all topics. Leave it out.");
- }
+    private void requireGatewaysLead(String name) {
+        require(
+                limit(name, 0) == lead.millis(),
+                name + " cannot differ from the gateway's --timestamp-lead, which holds for all topics. Leave it out.");
+    }
 
- /** The two lists count where the settings name none. */
+    /** The two lists count where the settings name none. */
     CreateTopic commandFor(
             String topic, int partitions, @Nullable AppSet publishers, @Nullable AppSet readers, boolean mustEncrypt) {
         require(
@@ -211,8 +216,10 @@ final class TopicSettings {
                 Map.entry("auto.create.topics.enable", Boolean.toString(policy.partitionsOnFirstUse() > 0)),
                 Map.entry("delete.topic.enable", "false"),
                 Map.entry("log.cleanup.policy", DELETE),
-                Map.entry("log.message.timestamp.after.max.ms", Long.toString(policy.timestampLead().millis())),
- Map.entry("log.message.timestamp.type", CREATE_TIME),
+                Map.entry(
+                        "log.message.timestamp.after.max.ms",
+                        Long.toString(policy.timestampLead().millis())),
+                Map.entry("log.message.timestamp.type", CREATE_TIME),
                 Map.entry("log.retention.bytes", limitText(Retention.DEFAULT.bytes())),
                 Map.entry("log.retention.ms", limitText(Retention.DEFAULT.millis())),
                 Map.entry("message.max.bytes", Integer.toString(Content.MAX_VALUE_BYTES)),

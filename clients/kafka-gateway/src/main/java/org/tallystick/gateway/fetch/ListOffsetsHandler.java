@@ -61,10 +61,10 @@ public final class ListOffsetsHandler {
     }
 
     private static boolean isByTimestamp(long time) {
- return time >= 0 || time == ListOffsetsRequest.MAX_TIMESTAMP;
- }
+        return time >= 0 || time == ListOffsetsRequest.MAX_TIMESTAMP;
+    }
 
- private CompletableFuture<ListOffsetsResponseData> answerAll(ListOffsetsRequest request) {
+    private CompletableFuture<ListOffsetsResponseData> answerAll(ListOffsetsRequest request) {
         return Futures.forEach(
                         request.topics(),
                         topic -> Futures.forEach(topic.partitions(), asked -> answer(topic.name(), asked))
@@ -90,7 +90,9 @@ public final class ListOffsetsHandler {
         if (time != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             return unlessSilent(
                     partition,
-                    isByTimestamp(time) && !isOfReceipts ? searches.find(partition, time) : find(app.client(), partition, time));
+                    isByTimestamp(time) && !isOfReceipts
+                            ? searches.find(partition, time)
+                            : find(app.client(), partition, time));
         }
         var start = slowStarts.containsKey(partition) ? slowStarts.get(partition) : find(app.client(), partition, time);
         return unlessSilent(partition, start)

@@ -1,6 +1,5 @@
 package org.tallystick.gateway.fetch;
 
-import org.tallystick.gateway.wire.TimestampLead;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
+import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
@@ -26,7 +26,7 @@ final class OutgoingBatch {
     private final int expectedBytes;
     private final int maxBytes;
     private final boolean mustHaveOne;
- private final TimestampLead lead;
+    private final TimestampLead lead;
     private @Nullable MemoryRecordsBuilder builder;
 
     /** Most messages have the same verified headers as the one before. */
@@ -38,7 +38,8 @@ final class OutgoingBatch {
         this.firstOffset = firstOffset;
         this.expectedBytes = expectedBytes;
         this.maxBytes = maxBytes;
-        this.mustHaveOne = mustHaveOne; this.lead = lead;
+        this.mustHaveOne = mustHaveOne;
+        this.lead = lead;
     }
 
     /** Returns false if it does not fit. */
@@ -90,9 +91,9 @@ final class OutgoingBatch {
             }
         }
         if (lead.isExceededBy(content.timestampMillis(), certifiedMillis)) {
- all.add(header(VerifiedHeaders.TIMESTAMP, String.valueOf(content.timestampMillis())));
- }
- all.addAll(gateways);
+            all.add(header(VerifiedHeaders.TIMESTAMP, String.valueOf(content.timestampMillis())));
+        }
+        all.addAll(gateways);
         RecordHeader[] headers = all.toArray(RecordHeader[]::new);
         long used = builder == null ? DefaultRecordBatch.RECORD_BATCH_OVERHEAD : builder.estimatedSizeInBytes();
         int size = DefaultRecord.sizeInBytes(

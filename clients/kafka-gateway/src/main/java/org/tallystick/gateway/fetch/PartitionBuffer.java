@@ -1,6 +1,5 @@
 package org.tallystick.gateway.fetch;
 
-import org.tallystick.gateway.wire.TimestampLead;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.gateway.wire.QuorumContact;
+import org.tallystick.gateway.wire.TimestampLead;
 
 /** The verified messages of one partition that lie ahead of a Kafka consumer. Its connection's thread owns it. */
 final class PartitionBuffer {
@@ -25,7 +25,7 @@ final class PartitionBuffer {
     private final Deque<Message> messages = new ArrayDeque<>();
 
     private final TimestampLead lead;
- private Feed feed;
+    private Feed feed;
 
     /** The last moment at which an earlier feed was paused. */
     private long pausedBeforeAtNanos;
@@ -61,7 +61,8 @@ final class PartitionBuffer {
 
     boolean isAskingForSpan;
 
-    PartitionBuffer(long offset, Feed feed, TimestampLead lead) { this.lead = lead;
+    PartitionBuffer(long offset, Feed feed, TimestampLead lead) {
+        this.lead = lead;
         this.firstOffset = offset;
         this.feed = feed;
         this.pausedBeforeAtNanos = spanAtNanos;

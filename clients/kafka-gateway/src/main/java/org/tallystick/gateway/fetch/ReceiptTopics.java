@@ -33,7 +33,12 @@ public final class ReceiptTopics {
             List<Receipt> receipts, int maxBytes, GatewayApp app, boolean isPossiblyStale) {
         int expectedBytes = (int)
                 Math.min(maxBytes, (long) receipts.size() * receipts.getFirst().encode().length);
-        var batch = new OutgoingBatch(receipts.getFirst().offset(), expectedBytes, maxBytes, true, app.policy().timestampLead());
+        var batch = new OutgoingBatch(
+                receipts.getFirst().offset(),
+                expectedBytes,
+                maxBytes,
+                true,
+                app.policy().timestampLead());
         for (Receipt receipt : receipts) {
             if (!batch.add(
                     new Content(null, receipt.encode(), List.of(), null),

@@ -1,7 +1,5 @@
 package org.tallystick.gateway.fetch;
 
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.tallystick.gateway.wire.TimestampLead;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.LogSpan;
@@ -20,6 +19,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.TimestampLead;
 
 /**
  * Finds the first record whose own timestamp is not before a time, or is the largest. The log has no index of those, and a member's word would prove
@@ -34,10 +34,9 @@ final class TimestampSearches {
 
     private record Found(long offset, long timestamp) {}
 
- private static final class Search {
+    private static final class Search {
         /** Or {@link ListOffsetsRequest#MAX_TIMESTAMP}. */
- final long timeMillis;
-
+        final long timeMillis;
 
         final CompletableFuture<ListOffsetsPartitionResponse> result = new CompletableFuture<>();
 
@@ -69,7 +68,7 @@ final class TimestampSearches {
     }
 
     private final GatewayApp app;
- private final TimestampLead lead;
+    private final TimestampLead lead;
     private final MemoryShare memory;
     private final ScheduledExecutorService thread;
     private final Feed feed;
@@ -77,7 +76,8 @@ final class TimestampSearches {
     private boolean isClosed;
 
     TimestampSearches(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread) {
-        this.app = app; this.lead = app.policy().timestampLead();
+        this.app = app;
+        this.lead = app.policy().timestampLead();
         this.memory = memory;
         this.thread = thread;
         this.feed = new Feed(app, thread, _ -> drain());
@@ -131,7 +131,8 @@ final class TimestampSearches {
         long leastMillis = search.largest == null ? search.timeMillis : search.largest.timestamp;
         if (leastMillis == ListOffsetsRequest.MAX_TIMESTAMP) {
             search.nextOffset = 0;
-            return CompletableFuture.completedFuture(Math.max(span.start().nextOffset(), span.end().nextOffset() - 1));
+            return CompletableFuture.completedFuture(
+                    Math.max(span.start().nextOffset(), span.end().nextOffset() - 1));
         }
         return app.client().offsetAt(partition, lead.firstCertifiedFor(leastMillis));
     }
@@ -169,8 +170,10 @@ final class TimestampSearches {
         feed.setPaused(true);
         for (Object news; (news = feed.poll()) != null; ) {
             switch (news) {
-                case Message message -> inspect(message, lead.shown(message.content().timestampMillis(), message.timeMillis()));
-                case Feed.Unreadable sealed -> inspect(sealed.message(), sealed.message().timeMillis());
+                case Message message ->
+                    inspect(message, lead.shown(message.content().timestampMillis(), message.timeMillis()));
+                case Feed.Unreadable sealed ->
+                    inspect(sealed.message(), sealed.message().timeMillis());
                 case Gap gap -> readingIn(gap.topicPartition()).ifPresent(search -> skip(gap, search));
                 default ->
                     searches.forEach((partition, search) ->
@@ -196,7 +199,8 @@ final class TimestampSearches {
     private void consider(TopicPartition partition, Search search, Found next) {
         Found largest = search.largest;
         if (largest != null) {
-            if (next.timestamp > largest.timestamp || (next.timestamp == largest.timestamp && next.offset < largest.offset)) {
+            if (next.timestamp > largest.timestamp
+                    || (next.timestamp == largest.timestamp && next.offset < largest.offset)) {
                 search.largest = next;
             }
             advance(partition, search, next.offset + 1);
@@ -221,7 +225,8 @@ final class TimestampSearches {
 
     private void finish(TopicPartition partition, Search search, @Nullable Found found) {
         var answer = new ListOffsetsPartitionResponse();
-        if (search.result.complete(found == null ? answer : answer.setOffset(found.offset).setTimestamp(found.timestamp))) {
+        if (search.result.complete(
+                found == null ? answer : answer.setOffset(found.offset).setTimestamp(found.timestamp))) {
             feed.unsubscribe(partition);
         }
     }

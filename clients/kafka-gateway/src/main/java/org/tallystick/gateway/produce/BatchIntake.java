@@ -1,6 +1,5 @@
 package org.tallystick.gateway.produce;
 
-import org.tallystick.gateway.wire.TimestampLead;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.TimestampLead;
 
 /**
  * Unpacks one connection's batches, one at a time, as fast as its user's allowance and memory let it. P2: it waits for those, since a
@@ -18,12 +18,14 @@ import org.tallystick.gateway.wire.MemoryShare;
  */
 final class BatchIntake {
     private final MemoryShare memory;
- private final TimestampLead lead;
+    private final TimestampLead lead;
     private final ScheduledExecutorService thread;
     private CompletableFuture<Boolean> taken = CompletableFuture.completedFuture(false);
     private boolean isClosed;
 
-    BatchIntake(MemoryShare memory, TimestampLead lead, ScheduledExecutorService thread) { this.memory = memory; this.lead = lead;
+    BatchIntake(MemoryShare memory, TimestampLead lead, ScheduledExecutorService thread) {
+        this.memory = memory;
+        this.lead = lead;
         this.thread = thread;
     }
 
@@ -45,7 +47,7 @@ final class BatchIntake {
             return waited.thenCompose(_ -> take(records, sender, deadline, mayWait));
         }
         long latestMillis = lead.latestAt(System.currentTimeMillis());
- IncomingBatch batch = IncomingBatch.of(records, sender, latestMillis, memory.unpacking());
+        IncomingBatch batch = IncomingBatch.of(records, sender, latestMillis, memory.unpacking());
         if (batch.refusal() != null) {
             return CompletableFuture.completedFuture(batch);
         }

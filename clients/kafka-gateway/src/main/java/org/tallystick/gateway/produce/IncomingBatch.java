@@ -3,7 +3,6 @@ package org.tallystick.gateway.produce;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -83,7 +82,8 @@ record IncomingBatch(
      * @param latestMillis a later timestamp is refused
      * @throws ApiException with the error for the client
      */
-    static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender, long latestMillis, UnpackingAllowance allowance) {
+    static IncomingBatch of(
+            @Nullable BaseRecords records, ClientSoftware sender, long latestMillis, UnpackingAllowance allowance) {
         try {
             DefaultRecordBatch batch = onlyBatchOf(records);
             int count = Objects.requireNonNull(batch.countOrNull());
@@ -128,7 +128,12 @@ record IncomingBatch(
 
     /** Kafka's own iterators would allocate whatever a compressed record claims to need. */
     private static IncomingBatch unpack(
-            DefaultRecordBatch batch, int count, ByteBuffer packed, ClientSoftware sender, long latestMillis, UnpackingAllowance allowance)
+            DefaultRecordBatch batch,
+            int count,
+            ByteBuffer packed,
+            ClientSoftware sender,
+            long latestMillis,
+            UnpackingAllowance allowance)
             throws IOException {
         boolean isSnappy = batch.compressionType() == CompressionType.SNAPPY;
         long claimed = isSnappy ? ClaimedSizes.ofSnappy(packed) : 0;
@@ -145,7 +150,12 @@ record IncomingBatch(
 
     /** @param onGrowth hears how much more than their bytes the records will take */
     private static IncomingBatch read(
-            DefaultRecordBatch batch, int count, ByteBuffer body, ClientSoftware sender, long latestMillis, LongConsumer onGrowth) {
+            DefaultRecordBatch batch,
+            int count,
+            ByteBuffer body,
+            ClientSoftware sender,
+            long latestMillis,
+            LongConsumer onGrowth) {
         if (body.remaining() > MAX_UNPACKED_BYTES) {
             return refused(batch, sender, tooLarge());
         }
@@ -162,8 +172,9 @@ record IncomingBatch(
                 return refused(
                         batch,
                         sender,
-                        new InvalidTimestampException("A timestamp is in milliseconds since 1970, and "
-                                + record.timestamp() + " is further ahead than the gateway's --timestamp-lead allows."));
+                        new InvalidTimestampException(
+                                "A timestamp is in milliseconds since 1970, and " + record.timestamp()
+                                        + " is further ahead than the gateway's --timestamp-lead allows."));
             }
             contents.add(contentOf(record));
         }

@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record TimestampLead(long millis) {
     /** That of Kafka's {@code message.timestamp.after.max.ms}. */
-    public static final TimestampLead DEFAULT = new TimestampLead(Duration.ofHours(1).toMillis());
+    public static final TimestampLead DEFAULT =
+            new TimestampLead(Duration.ofHours(1).toMillis());
 
     /** What the gateway takes by its own clock is shown unchanged, even if the members' clocks are this far behind. */
     private static final long CLOCKS_APART_MILLIS = 60_000;
 
     /** Any present time in microseconds or nanoseconds is beyond it. */
-    private static final long LAST_MILLIS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+    private static final long LAST_MILLIS =
+            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
     /** The latest timestamp that a producer may send at that time. */
     public long latestAt(long nowMillis) {
@@ -29,7 +31,9 @@ public record TimestampLead(long millis) {
 
     /** The timestamp that Kafka's clients see. */
     public long shown(@Nullable Long ownMillis, long certifiedMillis) {
-        return ownMillis == null || ownMillis < 0 || isExceededBy(ownMillis, certifiedMillis) ? certifiedMillis : ownMillis;
+        return ownMillis == null || ownMillis < 0 || isExceededBy(ownMillis, certifiedMillis)
+                ? certifiedMillis
+                : ownMillis;
     }
 
     /** Every record that was certified before the result is shown with a timestamp before this one. */

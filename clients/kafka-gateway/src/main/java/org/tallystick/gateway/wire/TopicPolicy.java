@@ -20,13 +20,16 @@ public record TopicPolicy(
         Map<String, AppSet> publishers,
         Map<String, AppSet> readers,
         boolean encrypts,
-        int partitionsOnFirstUse, TimestampLead timestampLead) {
+        int partitionsOnFirstUse,
+        TimestampLead timestampLead) {
     public static final String ALL = "*";
 
-    public static final TopicPolicy DEFAULT = new TopicPolicy(Set.of(), Map.of(), Map.of(), false, 0, TimestampLead.DEFAULT);
+    public static final TopicPolicy DEFAULT =
+            new TopicPolicy(Set.of(), Map.of(), Map.of(), false, 0, TimestampLead.DEFAULT);
 
     /** For an exchange whose members are all one person's. */
-    public static final TopicPolicy LOCAL = new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, 1, TimestampLead.DEFAULT);
+    public static final TopicPolicy LOCAL =
+            new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, 1, TimestampLead.DEFAULT);
 
     public TopicPolicy {
         commonTopics = Set.copyOf(commonTopics);

@@ -129,7 +129,7 @@ public final class Catalog implements EndedRows.Decisions {
             case AddGroup.TYPE -> parse(record, AddGroup::read, this::add);
             case OpenMotion.TYPE -> parse(record, OpenMotion::read, decisions::open);
             case DeletionRequest.TYPE -> parse(record, DeletionRequest::read, request -> decisions.open(request, app));
- case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
+            case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
             case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
             case AssignRows.TYPE -> parse(record, AssignRows::read, command -> rowStock.apply(command, app));
             case KeyAnnouncement.TYPE -> parse(record, KeyAnnouncement::read, keys::add);

@@ -17,7 +17,9 @@ import org.tallystick.ledger.roster.Roster;
  */
 public record Decision(
         int number,
-        Motion motion, Opening opening, State state,
+        Motion motion,
+        Opening opening,
+        State state,
         List<CountedVote> countedVotes,
         long height,
         List<Difference> differences,
@@ -41,9 +43,9 @@ public record Decision(
     }
 
     /** @param app the name of the app whose {@link DeletionRequest} opened it, or null if the member's authority did */
- public record Opening(String member, @Nullable String app, long timeMillis) {}
+    public record Opening(String member, @Nullable String app, long timeMillis) {}
 
- /** @param voter as the roster had it then */
+    /** @param voter as the roster had it then */
     public record CountedVote(Member voter, MotionVote vote, long height, long timeMillis) {}
 
     public Decision {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 
@@ -18,7 +19,7 @@ public final class Decisions {
     private final Catalog catalog;
     private final List<Decision> all = new ArrayList<>();
     private final Map<Digest, Integer> numbers = new HashMap<>();
- private final Map<DeletionRequest, Integer> lastRequested = new HashMap<>();
+    private final Map<DeletionRequest, Integer> lastRequested = new HashMap<>();
 
     Decisions(Catalog catalog) {
         this.catalog = catalog;
@@ -72,7 +73,8 @@ public final class Decisions {
             return objection;
         }
         Motion motion = request.motionOf(app, catalog.head());
-        if (numbers.containsKey(motion.digest()) || openedBy(request, catalog.head().timeMillis()).isPresent()) {
+        if (numbers.containsKey(motion.digest())
+                || openedBy(request, catalog.head().timeMillis()).isPresent()) {
             return "the proposal is in the log already";
         }
         lastRequested.put(request, add(motion, app.name()).number());
@@ -95,7 +97,9 @@ public final class Decisions {
                 List.of(),
                 head.height(),
                 // Otherwise the proposer's approval follows at once, and brings them.
-                app == null ? List.of() : MotionEffect.of(motion.changes(), catalog).differences(),
+                app == null
+                        ? List.of()
+                        : MotionEffect.of(motion.changes(), catalog).differences(),
                 null);
         all.add(opened);
         numbers.put(motion.digest(), opened.number());
@@ -143,13 +147,22 @@ public final class Decisions {
                 catalog.roster().members().get(motionVote.member()), motionVote, head.height(), head.timeMillis()));
         var motionEffect = MotionEffect.of(before.motion().changes(), catalog);
         var counted = new Decision(
-                before.number(), before.motion(), before.opening(), before.state(), countedVotes, before.height(), List.of(), null);
+                before.number(),
+                before.motion(),
+                before.opening(),
+                before.state(),
+                countedVotes,
+                before.height(),
+                List.of(),
+                null);
         Decision.State state = judge(counted, motionVote, motionEffect);
         all.set(
                 before.number() - 1,
                 new Decision(
                         before.number(),
-                        before.motion(), before.opening(), state,
+                        before.motion(),
+                        before.opening(),
+                        state,
                         countedVotes,
                         state == Decision.State.OPEN ? before.height() : head.height(),
                         motionEffect.differences(),
@@ -181,7 +194,9 @@ public final class Decisions {
     private Decision close(Decision decision, Decision.State state, @Nullable String objection) {
         return new Decision(
                 decision.number(),
-                decision.motion(), decision.opening(), state,
+                decision.motion(),
+                decision.opening(),
+                state,
                 decision.countedVotes(),
                 catalog.head().height(),
                 decision.differences(),

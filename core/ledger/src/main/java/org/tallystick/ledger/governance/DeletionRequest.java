@@ -1,15 +1,15 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.codec.ByteWriter;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Names;
-import org.tallystick.ledger.codec.Encodable;
-import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A record of the governance log by which an app opens a motion to delete one of its member's topics. It is nobody's vote. The motion
@@ -40,7 +40,12 @@ public record DeletionRequest(String topic) implements Encodable {
     }
 
     Motion motionOf(AppId app, ChainHead head) {
-        return new Motion(app.member(), head.height(), head.timeMillis() + VALIDITY.toMillis(), "", List.of(new DeleteTopic(topic)));
+        return new Motion(
+                app.member(),
+                head.height(),
+                head.timeMillis() + VALIDITY.toMillis(),
+                "",
+                List.of(new DeleteTopic(topic)));
     }
 
     static DeletionRequest read(ByteReader in) {

@@ -102,11 +102,12 @@ public final class GovernanceShares {
     }
 
     private static long surchargeFor(ByteBuffer record) {
-        return RECORD_OVERHEAD_BYTES + switch (record.hasRemaining() ? record.get(record.position()) : 0) {
-            case OpenMotion.TYPE -> (PROPOSAL_WEIGHT - 1L) * record.remaining();
-            case DeletionRequest.TYPE -> (PROPOSAL_WEIGHT - 1L) * (record.remaining() + BYTES_AROUND_A_CHANGE);
-            default -> 0;
-        };
+        return RECORD_OVERHEAD_BYTES
+                + switch (record.hasRemaining() ? record.get(record.position()) : 0) {
+                    case OpenMotion.TYPE -> (PROPOSAL_WEIGHT - 1L) * record.remaining();
+                    case DeletionRequest.TYPE -> (PROPOSAL_WEIGHT - 1L) * (record.remaining() + BYTES_AROUND_A_CHANGE);
+                    default -> 0;
+                };
     }
 
     /** The size of the member's share for its authority, or else for its apps. */

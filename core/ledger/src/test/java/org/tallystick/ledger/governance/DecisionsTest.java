@@ -118,7 +118,9 @@ class DecisionsTest {
         Motion unbacked = requestDeletion(COMMON);
         Decision opened = catalog.decisions().on(unbacked.digest()).orElseThrow();
         assertThat(opened.proposer()).isEqualTo("customs/admin");
-        assertThat(NAMES).filteredOn(member -> opened.awaitsVoteOf(member, roster)).containsExactly("customs");
+        assertThat(NAMES)
+                .filteredOn(member -> opened.awaitsVoteOf(member, roster))
+                .containsExactly("customs");
         approve(unbacked, 1, 2, 3, 4, 5, 6);
         assertThat(stateOf(unbacked)).isEqualTo(State.OPEN);
         approve(unbacked, CUSTOMS);
@@ -139,10 +141,19 @@ class DecisionsTest {
 
     @Test
     void onlyTheOwnersAppsThatMayCreateTopicsCanRequestADeletion() {
-        assertThat(log(PORT, new DeletionRequest(COMMON))).singleElement().asString().contains("belongs to customs");
-        assertThat(log(CUSTOMS, new DeletionRequest("none"))).singleElement().asString().contains("no topic");
+        assertThat(log(PORT, new DeletionRequest(COMMON)))
+                .singleElement()
+                .asString()
+                .contains("belongs to customs");
+        assertThat(log(CUSTOMS, new DeletionRequest("none")))
+                .singleElement()
+                .asString()
+                .contains("no topic");
         propose(CUSTOMS, new SetCreators("customs", AppSet.NOBODY));
-        assertThat(log(CUSTOMS, new DeletionRequest(OWN))).singleElement().asString().contains("does not let its app");
+        assertThat(log(CUSTOMS, new DeletionRequest(OWN)))
+                .singleElement()
+                .asString()
+                .contains("does not let its app");
         assertThat(catalog.decisions().all()).hasSize(1);
     }
 
@@ -161,7 +172,8 @@ class DecisionsTest {
         return catalog.decisions().openedBy(request, timeMillis).orElseThrow().motion();
     }
 
-    @Test void anOwnAffairCarriesNothingElseWithIt() {
+    @Test
+    void anOwnAffairCarriesNothingElseWithIt() {
         assertThat(stateOf(propose(CUSTOMS, new Revoke("customs", "desk", null), new DeleteTopic(OWN))))
                 .isEqualTo(State.OPEN);
         assertThat(stateOf(propose(CUSTOMS, new Revoke("customs", "desk", null), new Revoke("bank", "teller", null))))

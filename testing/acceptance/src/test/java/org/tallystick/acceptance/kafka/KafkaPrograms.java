@@ -13,11 +13,13 @@ public final class KafkaPrograms {
         try (var rig = new GatewayRig(Path.of(args[0]))) {
             for (String name : List.of(args).subList(1, args.length)) {
                 long startMillis = System.currentTimeMillis();
-                try (var stage = new ProgramStage(rig, name)) {
+                try (var stage =
+                        new ProgramStage(rig, name, name.equals("librdkafka") ? "--auto-create-topics 4" : "")) {
                     switch (name) {
                         case "connect" -> new ConnectRun(stage).run();
                         case "mirror" -> new MirrorRun(stage).run();
                         case "streams" -> new StreamsRun(stage).run();
+                        case "librdkafka" -> LibrdkafkaRun.run(stage);
                         default -> SpringRun.run(stage);
                     }
                     System.out.printf("Passed: %s, in %d s%n", name, (System.currentTimeMillis() - startMillis) / 1000);

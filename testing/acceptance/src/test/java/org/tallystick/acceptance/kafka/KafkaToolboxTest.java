@@ -1,7 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.tallystick.ledger.crypto.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +25,7 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Topic;
@@ -191,20 +191,32 @@ class KafkaToolboxTest {
             for (int tries = 0; tries < 2; tries++) {
                 assertThatThrownBy(admin.deleteTopics(List.of(topic)).all()::get)
                         .hasCauseInstanceOf(PolicyViolationException.class)
-                        .hasMessageContainingAll("Proposal 1 to delete " + topic + " is open", "tally proposal approve 1");
+                        .hasMessageContainingAll(
+                                "Proposal 1 to delete " + topic + " is open", "tally proposal approve 1");
             }
         }
-        assertThat(rig.tally("proposal show 1 --profile " + rig.profile).finish().succeeded().out())
+        assertThat(rig.tally("proposal show 1 --profile " + rig.profile)
+                        .finish()
+                        .succeeded()
+                        .out())
                 .contains("Proposal 1 by customs/kafka-app: open", "(deleted)", "and has 0");
-        Digest motion = rig.client.governance().readProven(catalog -> catalog.decisions().all().getFirst().motion().digest()).join();
+        Digest motion = rig.client
+                .governance()
+                .readProven(
+                        catalog -> catalog.decisions().all().getFirst().motion().digest())
+                .join();
         for (int member = 0; member < 5; member++) {
             assertThat(rig.log(topic)).hasSize(1);
-            rig.client.governance().vote(rig.exchange.authority(member), motion, true).join();
+            rig.client
+                    .governance()
+                    .vote(rig.exchange.authority(member), motion, true)
+                    .join();
         }
         assertThat(rig.client.listTopics().join().topics()).map(Topic::name).doesNotContain(topic);
     }
 
-    @Test void aShareGroupFailsAtOnce() {
+    @Test
+    void aShareGroupFailsAtOnce() {
         try (var consumer = new KafkaShareConsumer<>(
                 rig.settings("group.id=queue"), new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(rig.topic(1)));

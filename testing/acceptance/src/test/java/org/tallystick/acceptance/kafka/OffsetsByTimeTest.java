@@ -1,13 +1,10 @@
 package org.tallystick.acceptance.kafka;
 
-import org.apache.kafka.common.errors.InvalidTimestampException;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.Admin;
-import java.nio.charset.StandardCharsets;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,9 +17,12 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,12 +114,15 @@ class OffsetsByTimeTest {
                 Admin admin = Admin.create(gatewayRig.settings())) {
             assertThat(lookUp(admin, partition, OffsetSpec.maxTimestamp())).containsExactly(-1L, -1L);
             for (long stamp : List.of(now, ahead - 1, ahead, ahead, now - 1)) {
-                producer.send(new ProducerRecord<>(partition.topic(), 0, stamp, null, "due")).get();
+                producer.send(new ProducerRecord<>(partition.topic(), 0, stamp, null, "due"))
+                        .get();
             }
 
-            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(ahead - 2))).containsExactly(1L, ahead - 1);
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(ahead - 2)))
+                    .containsExactly(1L, ahead - 1);
             assertThat(lookUp(admin, partition, OffsetSpec.maxTimestamp())).containsExactly(2L, ahead);
-            producer.send(new ProducerRecord<>(partition.topic(), 0, ahead + 1, null, "later")).get();
+            producer.send(new ProducerRecord<>(partition.topic(), 0, ahead + 1, null, "later"))
+                    .get();
             assertThat(lookUp(admin, partition, OffsetSpec.maxTimestamp())).containsExactly(5L, ahead + 1);
         }
     }
@@ -139,9 +142,12 @@ class OffsetsByTimeTest {
 
             assertThat(shown.timestamp()).isEqualTo(certified);
             assertThat(shown.headers().lastHeader("tallystick.timestamp").value())
-                    .asString(StandardCharsets.UTF_8).isEqualTo(Long.toString(nextYear));
-            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(certified))).containsExactly(0L, certified);
-            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(certified + 1))).containsExactly(-1L, -1L);
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo(Long.toString(nextYear));
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(certified)))
+                    .containsExactly(0L, certified);
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(certified + 1)))
+                    .containsExactly(-1L, -1L);
         }
     }
 
@@ -150,23 +156,30 @@ class OffsetsByTimeTest {
         long nextYear = Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
         TopicPartition partition = withANativeRecordStamped(nextYear);
         int port = GatewayRig.freePort();
-        try (var _ = gatewayRig.startGateway(port, gatewayRig.newProfile(0, "planner"), "--timestamp-lead unlimited").awaitOutput("ready:");
+        try (var _ = gatewayRig
+                        .startGateway(port, gatewayRig.newProfile(0, "planner"), "--timestamp-lead unlimited")
+                        .awaitOutput("ready:");
                 Admin admin = Admin.create(gatewayRig.settings("bootstrap.servers=127.0.0.1:" + port))) {
-            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(nextYear))).containsExactly(0L, nextYear);
+            assertThat(lookUp(admin, partition, OffsetSpec.forTimestamp(nextYear)))
+                    .containsExactly(0L, nextYear);
         }
     }
 
     private static TopicPartition withANativeRecordStamped(long millis) {
         String topic = gatewayRig.topic(1);
         try (Publisher publisher = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT)) {
-            publisher.send(OutgoingMessage.ofText(topic, "due").withTimestamp(millis)).join();
+            publisher
+                    .send(OutgoingMessage.ofText(topic, "due").withTimestamp(millis))
+                    .join();
         }
         return new TopicPartition(topic, 0);
     }
 
     /** The offset and the timestamp. */
     private static List<Long> lookUp(Admin admin, TopicPartition partition, OffsetSpec asked) throws Exception {
-        var found = admin.listOffsets(Map.of(partition, asked)).partitionResult(partition).get();
+        var found = admin.listOffsets(Map.of(partition, asked))
+                .partitionResult(partition)
+                .get();
         return List.of(found.offset(), found.timestamp());
     }
 

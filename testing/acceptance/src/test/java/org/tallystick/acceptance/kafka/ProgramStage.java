@@ -26,13 +26,15 @@ final class ProgramStage implements AutoCloseable {
     private final List<TallyProcess> processes = new ArrayList<>();
     private @Nullable ActiveFault tampering;
 
-    ProgramStage(GatewayRig rig, String app) {
+    ProgramStage(GatewayRig rig, String app, String options) {
         this.rig = rig;
         this.profile = rig.newProfile(0, app);
         int[] ports = {GatewayRig.freePort(), GatewayRig.freePort()};
         this.gateways = "127.0.0.1:" + ports[0] + ",127.0.0.1:" + ports[1];
         for (int port : ports) {
-            processes.add(rig.tally("gateway --profile " + profile + " --port " + port + " --cluster " + gateways));
+            processes.add(rig.tally(
+                    ("gateway --profile " + profile + " --port " + port + " --cluster " + gateways + " " + options)
+                            .strip()));
             processes.getLast().awaitOutput("ready:");
         }
     }
