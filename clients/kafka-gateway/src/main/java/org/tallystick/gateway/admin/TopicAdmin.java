@@ -18,11 +18,12 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
@@ -37,10 +38,11 @@ import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.roster.Names;
 
-/** Creates and describes topics, under the exchange's own rules. */
+/** Creates and describes topics, and proposes to delete them, under the exchange's own rules. */
 public final class TopicAdmin {
 
     /** What a dry run has found, by the topics' names. */
@@ -64,7 +66,7 @@ public final class TopicAdmin {
 
     public static ApiException needsAProposal() {
         return new PolicyViolationException(
-                "No app can delete or change a topic by itself. Ask your member to propose it with `tally proposal`; a quorum of members must approve whatever could destroy or expose data.");
+                "No app can delete records or change a topic by itself. Ask your member to propose it with `tally propose`; a quorum of members must approve whatever could destroy or expose data.");
     }
 
     static ApiException noAssignments() {
@@ -72,15 +74,33 @@ public final class TopicAdmin {
                 "Every member holds every partition, so replicas cannot be assigned.");
     }
 
-    /** Kafka's own way of refusing this request drops the reason. */
-    public static ApiMessage refuse(DeleteTopicsRequest request) {
-        var answer = (DeleteTopicsResponseData)
-                request.getErrorResponse(needsAProposal()).data();
-        answer.responses()
-                .forEach(topic -> topic.setErrorMessage(
-                        "Nothing was deleted, because that takes a quorum of members. Whoever holds your member's authority key can ask them with `tally propose delete-topic "
-                                + topic.name() + "`."));
-        return answer;
+    /** The answer is an error even if a proposal is opened, because a client would take success to mean that the topic is gone. */
+    public static CompletableFuture<DeleteTopicsResponseData> proposeDeletion(
+            GatewayApp app, DeleteTopicsRequest request) {
+        return Futures.forEach(
+                        request.topicNames().stream().distinct().toList(),
+                        name -> app.topic(name)
+                                .thenCompose(_ -> app.client().governance().requestDeletion(name))
+                                .handle((proposal, error) ->
+                                        error == null ? awaitsVotes(name, proposal) : notProposed(error))
+                                .thenApply(answer -> new DeletableTopicResult()
+                                        .setName(name)
+                                        .setErrorCode(KafkaErrors.codeOf(answer))
+                                        .setErrorMessage(answer.getMessage())))
+                .thenApply(results ->
+                        new DeleteTopicsResponseData().setResponses(new DeletableTopicResultCollection(results)));
+    }
+
+    private static ApiException awaitsVotes(String topic, Decision proposal) {
+        return new PolicyViolationException("Proposal " + proposal.number() + " to delete " + topic
+                + " is open. The topic stays until a quorum of members, yours among them, has run `tally proposal approve "
+                + proposal.number() + "`.");
+    }
+
+    private static ApiException notProposed(Throwable error) {
+        return KafkaErrors.is(Failure.NO_EFFECT, error)
+                ? new PolicyViolationException(KafkaErrors.causeOf(error).getMessage())
+                : KafkaErrors.asKafkas(error);
     }
 
     public static CompletableFuture<CreateTopicsResponseData> create(
@@ -167,7 +187,7 @@ public final class TopicAdmin {
         if (partitions < 1 || partitions > CreateTopic.MAX_PARTITIONS) {
             throw Errors.INVALID_PARTITIONS.exception("A topic has 1 to 10,000 partitions.");
         }
-        return new TopicSettings(asked.configs())
+        return new TopicSettings(asked.configs(), policy.timestampLead())
                 .commandFor(
                         asked.name(),
                         partitions,
