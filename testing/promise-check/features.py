@@ -1,10 +1,10 @@
-"""Cold history, growth, encryption and a cluster of gateways, each with faults of its own amid those of `wander`."""
+"""Cold history, growth, encryption, a cluster of gateways and waves, each with faults of its own amid those of `wander`."""
 import contextlib, json, re, shutil, signal, subprocess, threading, urllib.request
 from pathlib import Path
 from time import sleep
 from typing import Any, Callable, Sequence
 from operators import await_acks, await_line, calm, lines, read_lines
-from rig import Rig, Verdict, F, QUORUM, now, replace
+from rig import Rig, Verdict, ALL, F, QUORUM, now, replace
 from scenarios import LIES, pick, with_liars
 from wander import STEPS, WITH_LIES, Clerk
 
@@ -13,7 +13,7 @@ TOPICS = [("kafka", KAFKA_PARTITIONS, 0), ("long0", 8, 0), ("long1", 1, 0), ("mi
 PARTITIONS = sum(count for _, count, _ in TOPICS)
 COMMON_STEPS = ["crash", "split", "disk", "torn", "beyond"]
 RECOVERIES = ("beyond", "muddle")
-LYING_STEPS = (*WITH_LIES, "rot", "bucket", "handover", "doze", "orphan")
+LYING_STEPS = (*WITH_LIES, "rot", "bucket", "handover", "doze", "orphan", "topple")
 STAMP = "StampOfTheMainLoad"
 
 
@@ -344,6 +344,75 @@ class Gateways(Feature):
         self.start(port)
 
 
+class Waves(Feature):
+    """So many partitions are busy that leaders propose in waves, and a failed one loses its own in a joint view change."""
+
+    CONSENSUS = "org.tallystick.consensus"
+    EACH_LEADS = 60
+
+    def __init__(self, rig: Rig) -> None:
+        super().__init__(rig)
+        self.topics = [("wide", self.EACH_LEADS * len(ALL), 0)]
+        self.steps = {"topple": self.topple, "forget": self.forget}
+
+    def begin(self) -> None:
+        rig = self.rig
+        rig.rate(wide=1200)
+        rig.client(
+            "wide",
+            "publish",
+            who=400,
+            count=len(ALL),
+            width=self.EACH_LEADS,
+            topics="wide",
+            rate="wide",
+            timed=1,
+            patient=1,
+        )
+        sleep(15)
+        self.see_both("at first")
+
+    def see_both(self, when: str) -> None:
+        """No metric shows either, so the calls of one honest node are counted."""
+        rig = self.rig
+        witness, leader = rig.random.sample(rig.honest(), 2)
+        methods = [f"{self.CONSENSUS}.health.Waves::{name}" for name in ("begin", "join")]
+        waves, leaders = rig.calls(witness, methods, lambda: sleep(5))
+        rig.mark("waves", f"{waves} with {leaders} leaders in all")
+        provoked(rig, f"waves of most leaders {when}", waves * (leaders > waves * len(ALL) / 2))
+        methods = [f"{self.CONSENSUS}.core.Partition::{name}" for name in ("startFromHead", "startFrom")]
+        joint, single = rig.calls(witness, methods, lambda: rig.freeze([leader], 8))
+        rig.mark("views", f"{joint} began jointly, and there were {single} tries from a leader's base")
+        provoked(rig, f"views of a joint change {when}", joint * (joint >= self.EACH_LEADS / 2))
+
+    def begin_a_view_change(self) -> None:
+        """The leader stays frozen until it is killed."""
+        rig = self.rig
+        with rig.fault("freeze1", leader := pick(rig, 1, rig.honest()), rig.too_many(leader)):
+            rig.signal(leader, signal.SIGSTOP)
+            sleep(rig.random.uniform(0.1, 1.5))
+
+    def topple(self) -> None:
+        """All lose their power while a frozen leader's partitions move."""
+        for _ in range(2):
+            self.begin_a_view_change()
+            self.rig.crash(ALL, 1)
+            self.rig.await_well()
+            sleep(10)
+
+    def forget(self) -> None:
+        """The same, and then one member has a backup from before those views."""
+        rig = self.rig
+        rig.snapshot(m := rig.random.choice(rig.honest()))
+        sleep(4)
+        self.begin_a_view_change()
+        rig.bad_disks({m: "old"}, with_all=True)
+
+    def finish(self) -> None:
+        sleep(10)
+        self.see_both("at the end")
+
+
 def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: str = "", lying: int = 1) -> Verdict:
     """Takes the common steps and the features' own in a random order, or else steps=A+B+C."""
     rig.faulty = True
@@ -405,7 +474,7 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
 
 
 def recovery(rig: Rig, step: str, features: Sequence[Feature]) -> None:
-    """Tells the checker of the failures that the guides allow: NEW-KAFKA-70 from now on, and NO_KEY until there are new keys."""
+    """Tells the checker of the failures that the guides allow: NO_KEY until there are new keys, and NEW-KAFKA-70 for 15 s more."""
     rig.mark("may-fail", "KAFKA")
     rig.mark("may-fail", "NO_KEY")
     STEPS[step](rig)
@@ -413,6 +482,8 @@ def recovery(rig: Rig, step: str, features: Sequence[Feature]) -> None:
         feature.recovered()
     sleep(2)
     rig.mark("must-not-fail", "NO_KEY")
+    sleep(15)
+    rig.mark("must-not-fail", "KAFKA")
 
 
 def cold(rig: Rig, **options: Any) -> Verdict:
@@ -431,8 +502,12 @@ def cluster(rig: Rig, **options: Any) -> Verdict:
     return journey(rig, [Gateways], **options)
 
 
+def waves(rig: Rig, **options: Any) -> Verdict:
+    return journey(rig, [Waves], **options)
+
+
 def combined(rig: Rig, **options: Any) -> Verdict:
     return journey(rig, [Gateways, Growth, Encryption, ColdHistory], **options)
 
 
-STORIES = (cold, growth, sealed, cluster, combined)
+STORIES = (cold, growth, sealed, cluster, waves, combined)

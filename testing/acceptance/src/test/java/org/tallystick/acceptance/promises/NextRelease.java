@@ -1,128 +1,24 @@
 package org.tallystick.acceptance.promises;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.cli.Tally;
+import org.tallystick.faults.NextReleaseBuild;
 import org.tallystick.node.local.LaunchOptions;
 
-/**
- * A second build, which also knows a made-up format level 3. It is this one's sources with a few edits, compiled and put first on the
- * class path. It differs in a signed format, on the wire and on disk, and so shows where a real release must switch by level.
- */
+/** The nodes and commands of the {@link NextReleaseBuild}. */
 final class NextRelease {
-    /** What a node logs when a peer has used the new wire format. */
-    static final String GREETED = "Greeted at level 3 by member ";
-
-    /** Replaces the one place where that class has {@code text}. */
-    private record Edit(String className, String text, String result) {
-        static Edit after(String className, String text, String addition) {
-            return new Edit(className, text, text + addition);
-        }
-    }
-
-    private static final List<Edit> EDITS = List.of(
-            new Edit("FormatLevel", "int LATEST = SECOND;", "int LATEST = 3;"),
-            new Edit("VersionGauges", "VersionGauges.class.getPackage().getImplementationVersion()", "\"next\""),
-
-            // Signed: by the batch's own level, its chain hash covers a further byte.
-            Edit.after("BatchHeader", "public Digest hash() {", """
-                    if (level >= 3) {
-                        return Sha256.hash(Sha256.Domain.BATCH_HEADER, out -> out.put(this).u8(3));
-                    }"""),
-
-            // On the wire: by the connection's level, a peer first sends a frame that this release would reject.
-            Edit.after("OutboundLink", "public void onOpen(Connection opened) {", """
-                    if (opened.level() >= 3) {
-                        opened.send(org.tallystick.transport.WireFrame.of(out -> out.u8(200)));
-                    }"""),
-            Edit.after("InboundPeers", "int frameBytes = payload.remaining();", """
-                    if (from.level() >= 3 && frameBytes == 1 && payload.get(payload.position()) == (byte) 200) {
-                        LOG.info("%s{}.", member);
-                        return;
-                    }""".formatted(GREETED)),
-
-            // On disk: a batch of level 3 has a further byte. The stamp is raised just before the first, so that a
-            // member can go back until then.
-            Edit.after("PackedBatch", "VarLongs.write(out, header.levelAndEpoch());", """
-                    if (header.level() >= 3) {
-                        FolderStamp.raise();
-                        out.u8(3);
-                    }"""),
-            Edit.after("PackedBatch", "int levelAndEpoch = VarLongs.readUpTo(in, Integer.MAX_VALUE);", """
-                    MalformedException.require(BatchHeader.levelIn(levelAndEpoch) < 3 || in.u8() == 3, "a byte is missing");"""),
-            new Edit("FolderStamp", "private static final int VERSION = 12;", """
-                    private static final int VERSION = 13;
-                    private static volatile int written = 12;
-                    private static volatile Disk claimed;
-
-                    static synchronized void raise() {
-                        if (written < VERSION) {
-                            try {
-                                FolderStamp stamp = read(claimed);
-                                written = VERSION;
-                                stamp.writeTo(claimed);
-                            } catch (IOException e) {
-                                throw new java.io.UncheckedIOException(e);
-                            }
-                        }
-                    }"""),
-            Edit.after("FolderStamp", "RandomGenerator random) throws IOException {", "claimed = disk;"),
-            Edit.after("FolderStamp", "int version = in.u16();", "written = Math.max(written, version);"),
-            new Edit("FolderStamp", ".u16(VERSION)", ".u16(written)"));
-
     private final String classpath;
 
     NextRelease(Path folder) throws IOException {
-        Path classes = Files.createDirectories(folder.resolve("classes"));
-        String present = System.getProperty("java.class.path");
-        classpath = classes + File.pathSeparator + present;
-        var arguments = new ArrayList<>(List.of("-proc:none", "-nowarn", "-cp", present, "-d", classes.toString()));
-        var unused = new ArrayList<>(EDITS);
-        for (Path file : shippedSources()) {
-            String source = Files.readString(file);
-            // The compiler has copied that constant into each class that names it.
-            boolean differs = source.contains("FormatLevel.LATEST");
-            for (Edit edit : EDITS) {
-                if (file.endsWith(edit.className + ".java")) {
-                    assertThat(source)
-                            .as("the text that the next release edits in %s", file)
-                            .containsOnlyOnce(edit.text);
-                    source = source.replace(edit.text, edit.result);
-                    differs |= unused.remove(edit);
-                }
-            }
-            if (differs) {
-                arguments.add(Files.writeString(folder.resolve(file.getFileName()), source)
-                        .toString());
-            }
-        }
-        assertThat(unused).as("edits of classes that are gone").isEmpty();
-        var complaints = new ByteArrayOutputStream();
-        int result = ToolProvider.getSystemJavaCompiler()
-                .run(null, complaints, complaints, arguments.toArray(String[]::new));
-        assertThat(result).as("compiling the next release: %s", complaints).isZero();
-    }
-
-    private static List<Path> shippedSources() throws IOException {
-        var sources = new ArrayList<Path>();
-        for (String top : List.of("core", "broker", "clients/java", "cli")) {
-            try (Stream<Path> files = Files.walk(TallyProcess.ROOT.resolve(top))) {
-                files.filter(file -> file.toString().matches(".*/src/main/java/.*\\.java"))
-                        .forEach(sources::add);
-            }
-        }
-        return sources;
+        classpath = NextReleaseBuild.compile(TallyProcess.ROOT, folder)
+                + File.pathSeparator
+                + System.getProperty("java.class.path");
     }
 
     LaunchOptions node() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.checker.HistoryVerdict;
+import org.tallystick.faults.NextReleaseBuild;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
@@ -53,7 +54,7 @@ class RollingUpgradeTest {
             thereIsNoWayBackButTheNewReleaseReadsItsFolder(published);
             oldToolsSayThatTheyAreTooOld();
             for (LocalNode node : local.nodes()) {
-                assertThat(node.log()).contains(NextRelease.GREETED).doesNotContain("Rejected a message");
+                assertThat(node.log()).contains(NextReleaseBuild.GREETED).doesNotContain("Rejected a message");
             }
         }
     }
