@@ -32,6 +32,11 @@ public record SecretTopics(String names, String owner) {
                 && !topic.equals(TopicCreationRules.briefRegistersOf(member));
     }
 
+    /** In the words of an error. */
+    public String demand() {
+        return "this app's profile says that it must be an encrypted topic of " + owner;
+    }
+
     public boolean describes(Topic topic) {
         return topic.isEncrypted() && topic.owner().equals(owner);
     }

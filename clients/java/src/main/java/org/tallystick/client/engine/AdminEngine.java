@@ -23,6 +23,7 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.AddGroup;
@@ -243,6 +244,11 @@ public final class AdminEngine {
     }
 
     private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
+        SecretTopics expected = topics.keyHolder.expectationOf(command.name()).orElse(null);
+        // A name is taken for ever, and the member's other apps might publish there in the clear.
+        if (expected != null && !(command.isEncrypted() && expected.owner().equals(member()))) {
+            return expected.demand();
+        }
         return TopicCreationRules.byApp(command, app, catalog).objection();
     }
 

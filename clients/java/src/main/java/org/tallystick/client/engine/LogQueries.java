@@ -482,7 +482,7 @@ public final class LogQueries {
         return new ClientException(
                 Failure.UNAVAILABLE,
                 "The members that were asked say that this app may not read " + place.name()
-                        + ". `tally topic list` shows its readers, and `tally propose access` changes them.");
+                        + ". `tally topic list` shows its readers, and `tally propose access` changes them, or `tally topic readers` if it is encrypted.");
     }
 
     private ClientException tooFew(Place place) {

@@ -368,6 +368,24 @@ class EncryptedTopicTest {
     }
 
     @Test
+    void aProfileThatKnowsANameAsSecretCreatesNoPlainTopicWithItNorTakesItFromItsOwner() {
+        ClientEngine careful = exchange.appOf(
+                        0,
+                        "careful",
+                        new SecretTopics("member-0.*", "member-0"),
+                        new SecretTopics("theirs", "member-1"))
+                .engine;
+
+        assertThat(exchange.failureOf(careful.createTopic("member-0.wages", 1)))
+                .hasMessageContaining("must be an encrypted topic of member-0");
+        assertThatThrownBy(() -> exchange.await(careful.createTopic(new CreateTopic("theirs", 1).encrypted())))
+                .hasMessageContaining("must be an encrypted topic of member-1");
+        assertThat(exchange.await(careful.createTopic(new CreateTopic("member-0.wages", 1).encrypted()))
+                        .alreadyExisted())
+                .isFalse();
+    }
+
+    @Test
     void aGrantCountsOnlyForTheNameThatItWasSignedFor() {
         Topic topic = exchange.log.catalog.topic(TOPIC).orElseThrow();
         KeyGrant grant = exchange.log.catalog.keys().grantsOf(topic).get(0);

@@ -88,7 +88,7 @@ public final class TopicAdmin {
         CompletableFuture<Verdicts> dryRun = request.data().validateOnly() ? dryRun(app, user, request) : null;
         return Futures.forEach(
                         request.data().topics(),
-                        asked -> Futures.attempt(() -> create(app, commandOf(asked, app.policy(), user), dryRun))
+                        asked -> Futures.attempt(() -> create(app, user, asked, dryRun))
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
                                     return new CreatableTopicResult()
@@ -101,7 +101,8 @@ public final class TopicAdmin {
     }
 
     private static CompletableFuture<CreatableTopicResult> create(
-            GatewayApp app, CreateTopic command, @Nullable CompletableFuture<Verdicts> dryRun) {
+            GatewayApp app, String user, CreatableTopic asked, @Nullable CompletableFuture<Verdicts> dryRun) {
+        CreateTopic command = commandOf(asked, app.policy(), user);
         var result = new CreatableTopicResult()
                 .setNumPartitions(command.partitionCount())
                 .setReplicationFactor((short) app.client().roster().members().size())
@@ -115,15 +116,20 @@ public final class TopicAdmin {
         return existed.exceptionallyCompose(error -> KafkaErrors.is(Failure.TOPIC_DIFFERS, error)
                         ? CompletableFuture.completedFuture(true)
                         : CompletableFuture.failedFuture(error))
-                .thenCompose(isTaken ->
-                        isTaken ? refuseAsTaken(app, command.name()) : CompletableFuture.completedFuture(result));
+                .thenCompose(
+                        isTaken -> isTaken ? refuseAsTaken(app, asked) : CompletableFuture.completedFuture(result));
     }
 
-    /** Frameworks take "it exists" for success, so a topic that the app cannot use gets the error that says why. */
-    private static CompletableFuture<CreatableTopicResult> refuseAsTaken(GatewayApp app, String name) {
-        return app.usableTopic(name).thenApply(topic -> {
-            throw new TopicExistsException("Topic '" + name + "' already exists. It belongs to " + topic.owner()
-                    + ", and has " + topic.terms() + ".");
+    /** Frameworks take "it exists" for success, so a topic that the app cannot use, or that would show its secrets, gets the error that says why. */
+    private static CompletableFuture<CreatableTopicResult> refuseAsTaken(GatewayApp app, CreatableTopic asked) {
+        return app.usableTopic(asked.name()).thenApply(topic -> {
+            String terms = "It belongs to " + topic.owner() + ", and has " + topic.terms() + ".";
+            if (new TopicSettings(asked.configs()).askForEncryption() && !app.keepsSecrets(topic)) {
+                throw new PolicyViolationException("The name '" + topic.name()
+                        + "' is that of a topic which would not keep this app's records secret. " + terms
+                        + " Choose another name.");
+            }
+            throw new TopicExistsException("Topic '" + topic.name() + "' already exists. " + terms);
         });
     }
 

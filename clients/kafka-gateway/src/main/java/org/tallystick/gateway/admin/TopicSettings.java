@@ -134,7 +134,11 @@ final class TopicSettings {
                 apps(PUBLISHERS, publishers),
                 apps(READERS, readers),
                 policy.contains(COMPACT),
-                mustEncrypt || "true".equals(values.get(ENCRYPTED)));
+                mustEncrypt || askForEncryption());
+    }
+
+    boolean askForEncryption() {
+        return "true".equals(values.get(ENCRYPTED));
     }
 
     /** Kafka too keeps more than a tiny limit asks for, so one is raised to the least that a topic can have. */

@@ -168,7 +168,7 @@ public final class GatewayApp {
         Predicate<Topic> isUsable = found -> allows(found, Right.READ) || allows(found, Right.PUBLISH);
         return refreshedUnless(isUsable, topic).thenApply(found -> {
             if (!isUsable.test(found)) {
-                throw forbidden("use", found);
+                throw forbidden("use", Right.READ, found);
             }
             return found;
         });
@@ -179,6 +179,11 @@ public final class GatewayApp {
         return policy.serves(topic, member) && allows(topic, Right.READ);
     }
 
+    /** Whether it will do for an app that has asked for an encrypted topic of that name. */
+    public boolean keepsSecrets(Topic topic) {
+        return topic.isEncrypted() && policy.expectsOwnerOf(topic, member);
+    }
+
     private CompletableFuture<Topic> refreshedUnless(Predicate<Topic> suffices, @Nullable String topic) {
         return topic(topic)
                 .thenCompose(found -> suffices.test(found)
@@ -186,9 +191,9 @@ public final class GatewayApp {
                         : refresh().thenCompose(_ -> topic(topic)));
     }
 
-    private TopicAuthorizationException forbidden(String verb, Topic topic) {
-        return new TopicAuthorizationException(name() + " may not " + verb + " the topic '" + topic.name()
-                + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
+    private TopicAuthorizationException forbidden(String verb, Right right, Topic topic) {
+        return new TopicAuthorizationException(name() + " may not " + verb + " the topic '" + topic.name() + "'. "
+                + topic.howToGet(right, "A quorum of members"));
     }
 
     public void onGrown(Topic topic) {
@@ -232,7 +237,7 @@ public final class GatewayApp {
                         throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
                     }
                     if (!allows(found, right)) {
-                        throw forbidden(right.verb(), found);
+                        throw forbidden(right.verb(), right, found);
                     }
                     return new TopicPartition(found.name(), index);
                 });

@@ -36,11 +36,13 @@ public record TopicPolicy(
 
     /** A Kafka app cannot ask who owns a name, so a rival could otherwise create that app's dead-letter topic first, and read it. */
     boolean serves(Topic topic, String member) {
-        return !topic.isCommon()
-                || topic.owner().equals(member)
-                || commonTopics.contains(topic.name())
-                // Its apps count on secrecy, and whoever owns a topic reads it.
-                || (commonTopics.contains(ALL) && !encrypts);
+        // Where it encrypts, its apps count on secrecy, and whoever owns a topic reads it.
+        return expectsOwnerOf(topic, member) || (commonTopics.contains(ALL) && !encrypts);
+    }
+
+    /** Whether the topic is the member's own, or its name or the operator says that it is another's. */
+    boolean expectsOwnerOf(Topic topic, String member) {
+        return !topic.isCommon() || topic.owner().equals(member) || commonTopics.contains(topic.name());
     }
 
     /** For a topic whose creator names no number. */

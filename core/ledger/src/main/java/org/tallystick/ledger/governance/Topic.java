@@ -44,6 +44,13 @@ public record Topic(
                 + ", for the publishers " + access.publishers() + " and the readers " + access.readers();
     }
 
+    /** Advice for an app that lacks this right. The quorum is given in words. */
+    public String howToGet(Right right, String quorum) {
+        return right == Right.READ && isEncrypted()
+                ? "Only " + owner + " can grant that, with `tally topic readers`."
+                : quorum + " can grant that. Any member can propose it with `tally propose access`.";
+    }
+
     @Override
     public Topic withPlacements(List<Placement> others) {
         return with(others, retention, access, isDeleted);

@@ -117,6 +117,7 @@ class EncryptedTopicsTest {
         as(4, "topic readers first-bank.payments first-bank,second-bank").succeeded();
         assertThat(tally(read + rig.newProfile(5, "auditor")).succeeded().lines())
                 .containsExactly(SECRET);
+        tally(read + "ledger.profile").failedSaying("Only first-bank can grant that");
         as(5, "propose access first-bank.payments --readers *").failedSaying("tally topic readers");
 
         rig.tally("publish " + rig.topic(1) + owner)
@@ -169,6 +170,31 @@ class EncryptedTopicsTest {
                             .get())
                     .hasMessageContaining("TopicAuthorizationException");
             assertThat(disksWith(SECRET)).isZero();
+        }
+    }
+
+    @Test
+    @Order(2)
+    void anAppThatAsksForEncryptionIsNotToldThatAPlainOrASquattersTopicExists() throws Exception {
+        rig.client.createTopic("own-but-plain", 1).join();
+        rig.client.createTopic(new CreateTopic("own-and-sealed", 1).encrypted()).join();
+        try (TallyClient rival = TallyClient.connect(files.issue(5, "early-bird"), OPTIONS)) {
+            AppSet both = AppSet.of("customs", "second-bank");
+            rival.createTopic("rivals-plain", 1, Access.OPEN).join();
+            rival.createTopic(new CreateTopic("rivals-sealed", 1)
+                            .with(new Access(both, both))
+                            .encrypted())
+                    .join();
+        }
+        try (Admin admin = Admin.create(rig.settings())) {
+            for (String name : List.of("own-and-sealed", "own-but-plain", "rivals-plain", "rivals-sealed")) {
+                NewTopic secret = new NewTopic(name, 1, (short) 1).configs(Map.of("tallystick.encrypted", "true"));
+                assertThatThrownBy(
+                                () -> admin.createTopics(List.of(secret)).all().get())
+                        .as(name)
+                        .hasMessageContaining(
+                                name.equals("own-and-sealed") ? "TopicExistsException" : "PolicyViolationException");
+            }
         }
     }
 

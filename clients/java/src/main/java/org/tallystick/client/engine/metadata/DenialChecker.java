@@ -136,8 +136,8 @@ public final class DenialChecker {
                 Failure.FORBIDDEN,
                 member + "/" + app.name() + " may not " + right.verb() + " the topic '" + topic.name() + "', whose "
                         + right.holders() + " are " + topic.access().of(right) + ". "
-                        + MotionEffect.of(List.of(), catalog).whoCanGrant()
-                        + " can grant that. Any member can propose it with `tally propose access`.");
+                        + topic.howToGet(
+                                right, MotionEffect.of(List.of(), catalog).whoCanGrant()));
     }
 
     private ClientException lost(int partition) {

@@ -599,7 +599,7 @@ public final class TopicDirectory {
     private @Nullable String objectionTo(Topic topic) {
         SecretTopics expected = keyHolder.expectationOf(topic.name()).orElse(null);
         if (expected != null && !expected.describes(topic)) {
-            return "this app's profile says that it must be an encrypted topic of " + expected.owner();
+            return expected.demand();
         }
         return used.get(topic.name()) instanceof Topic before
                         && before.isEncrypted()
