@@ -64,6 +64,20 @@ They now go by its name and owner too. And `open` took receipts under retired ke
 A fourth reader found the ID alone in one more place: a client kept each topic's keys under it. An app that had used a rival's topic, and was then shown a log that gives that ID to a secret topic, sealed its secrets under the rival's key.
 Listing the topic in its profile did not help. A client now keeps keys by name and ID, and the same test class has the case.
 
+## A reading after growth, cold history, compaction and groups
+
+A fifth reader followed the guide on seven real processes, with the library, the commands, kcat and both verifiers, and then read the code as the holder of two members. It found no way to a key, and one way to plain text.
+
+| Finding | Now |
+|---|---|
+| A Kafka app asked for `tallystick.encrypted=true`, a rival had made a plain topic of that name, and a gateway with `--common-topics '*'` said that the topic existed. Frameworks take that for success, and publish. | It is a `POLICY_VIOLATION`, also for the member's own plain topic, and for an unlisted rival's encrypted one. |
+| An app whose profile listed a name as secret could create it as a plain topic. That took the name for ever, and the member's other apps would have used it. | It is refused. |
+| An app that may not read was told that five members could grant it. | It is told that only the owner can. |
+| The threat model left out frameworks' own topics, commits' metadata, tombstones, that a removed reader keeps the hash of partition keys, and that each growth shows more of Kafka's public hash. | It lists them. |
+
+Two suspicions came to nothing. A grown partition's placement does say that its topic is encrypted, and its receipts open in both verifiers. And an idle publisher asks only the groups that the topic had when it was found,
+which looked like an oversight. But a group that was added after a removal need not have that yet, so asking it would be unsafe.
+
 ## In the simulator
 
 `--secrets` adds an encrypted topic whose owner keeps changing its readers, and one in four mixed seeds draws it. Its audit opens every record from the owner's authority key alone, by the reference and without any grant.

@@ -1,4 +1,4 @@
-"""Cold history, growth, encryption, a cluster of gateways and waves, each with faults of its own amid those of `wander`."""
+"""One mechanism in each story, such as cold history, with faults of its own amid those of `wander`."""
 import contextlib, json, re, shutil, signal, subprocess, threading, urllib.request
 from pathlib import Path
 from time import sleep
@@ -13,7 +13,7 @@ TOPICS = [("kafka", KAFKA_PARTITIONS, 0), ("long0", 8, 0), ("long1", 1, 0), ("mi
 PARTITIONS = sum(count for _, count, _ in TOPICS)
 COMMON_STEPS = ["crash", "split", "disk", "torn", "beyond"]
 RECOVERIES = ("beyond", "muddle")
-LYING_STEPS = (*WITH_LIES, "rot", "bucket", "handover", "doze", "orphan", "topple")
+LYING_STEPS = (*WITH_LIES, "rot", "bucket", "handover", "doze", "orphan", "topple", "quit", "nap")
 STAMP = "StampOfTheMainLoad"
 
 
@@ -206,6 +206,62 @@ class Growth(Feature):
         self.rig.must("topic", "grow", self.topic, "--partitions", count)
         self.confirm(self.topic, count)
         self.rig.mark("grown-to", count)
+
+
+class Sharing(Growth):
+    """Three commands read the growing topic, which is encrypted, as one group. Together they must print every message."""
+
+    def __init__(self, rig: Rig) -> None:
+        super().__init__(rig)
+        (rig.dir / f"readers-{self.topic}").write_text(",".join(rig.names))
+        self.steps = {"quit": self.quit, "nap": self.nap}
+        self.sharers: list[str] = []
+
+    def join(self) -> None:
+        self.rig.faults["sharers"] += 1
+        self.sharers.append(name := f"sharer.{self.rig.faults['sharers']}")
+        options = ("--group", "sharers", "--share", "--from-beginning", "--json", *self.rig.as_app("app3"))
+        self.rig.background(name, "subscribe", self.topic, *options, heap="512m")
+
+    def begin(self) -> None:
+        super().begin()
+        for _ in range(3):
+            self.join()
+
+    def quit(self) -> None:
+        """One is killed, and all nodes lose their power about when its partitions move."""
+        rig = self.rig
+        rig.kill_client(self.sharers.pop(0))
+        self.join()
+        sleep(rig.random.uniform(8, 14))
+        rig.crash(ALL, 1)
+
+    def nap(self) -> None:
+        """One wakes after the others have taken its partitions."""
+        with self.rig.fault("sharer-frozen", name := self.sharers[0]):
+            self.rig.clients[name].send_signal(signal.SIGSTOP)
+            sleep(2)
+            self.expect_all()
+            self.rig.clients[name].send_signal(signal.SIGCONT)
+
+    def expect_all(self) -> None:
+        rig, first = self.rig, PARTITIONS
+        due = {(p, offset) for p, end in enumerate(rig.ends(first + self.MOST)[first:]) for offset in range(end)}
+        provoked(rig, "messages for the group", len(due))
+        deadline = now() + 60
+        while due and now() < deadline:
+            sleep(2)
+            for log in rig.dir.glob("sharer.*.log"):
+                places = re.findall(r'"partition":(\d+),"offset":(\d+),', log.read_text(errors="replace"))
+                due -= {(int(p), int(offset)) for p, offset in places}
+        rig.expect("C30", not due, f"after 60 s the group lacks {len(due)} messages, such as {sorted(due)[:5]}")
+
+    def finish(self) -> None:
+        super().finish()
+        sleep(5)
+        self.expect_all()
+        for name in self.sharers:
+            self.rig.expect("C30", self.rig.clients[name].poll() is None, f"{name} has ended")
 
 
 class Encryption(Feature):
@@ -494,6 +550,10 @@ def growth(rig: Rig, **options: Any) -> Verdict:
     return journey(rig, [Growth], **options)
 
 
+def sharing(rig: Rig, **options: Any) -> Verdict:
+    return journey(rig, [Sharing], **options)
+
+
 def sealed(rig: Rig, **options: Any) -> Verdict:
     return journey(rig, [Encryption], **options)
 
@@ -510,4 +570,4 @@ def combined(rig: Rig, **options: Any) -> Verdict:
     return journey(rig, [Gateways, Growth, Encryption, ColdHistory], **options)
 
 
-STORIES = (cold, growth, sealed, cluster, waves, combined)
+STORIES = (cold, growth, sharing, sealed, cluster, waves, combined)

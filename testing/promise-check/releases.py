@@ -45,15 +45,19 @@ def upgrade_nodes(rig: Rig) -> None:
     expect_level(rig, 2)
 
 
-def upgrade_apps(rig: Rig) -> None:
-    """Kafka's clients run on."""
-    rig.await_backlog("sub", 100, 30)
+def upgrade_apps(rig: Rig, rate: int) -> None:
+    """The old ones must first have every answer and every message. Kafka's clients run on."""
+    rig.drain(60)
+    rig.rate(main=rate, side=rate // 4)
+    sleep(3)
     rig.upgraded.add("apps")
     for name in ("gateway", "pub", "sub", "numbered.0", "cells.0"):
         rig.kill_client(name)
     rig.gateway()
     rig.client("pub.1", "publish", who=10, count=6, topics="long.*|short", timed=1, patient=1)
-    rig.client("sub.1", "subscribe", who=2100, copies=2)
+    rig.client(
+        "sub.next", "subscribe", who=2000, copies=2
+    )  # The checker reads the records in the order of their names.
     rig.client("hop", "hop", who=7000, topics="long.*|short|kafka")
     start_keepers(rig, 1)
     await_acks(rig, 4)
@@ -90,7 +94,7 @@ def rolling(rig: Rig, rate: int = 160, lying: int = 1) -> Verdict:
     rig.must("topic", "create", "ledger")
     rig.must("publish", "ledger", "--receipts", "before", stdin=lines("before", 5))
     upgrade_nodes(rig)
-    upgrade_apps(rig)
+    upgrade_apps(rig, rate)
     vote(rig)
     for step in rig.random.sample(["split", "disk", "beyond"], 3):
         suffer(rig, step)
