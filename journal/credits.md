@@ -17,7 +17,7 @@ tight target, and for a member with a patient one, so no slice has to be classed
 
 ## Measurements
 
-A *story* is [simulated](../docs/guides/stories.md) and repeats exactly. A *real* run is a single one at the small size, on machines whose speeds differ by a factor of two.
+A *story* is [simulated](../docs/internals/stories.md) and repeats exactly. A *real* run is a single one at the small size, on machines whose speeds differ by a factor of two.
 
 | | Before | Now | Target |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 Three faults still cost seconds after the client, admission and the measure of leaders had been rebuilt. [The control loops](../docs/reference/controls.md#dead-links) have the rules that came of this.
 
-All figures are from [stories](../docs/guides/stories.md), one seed each: the worst delay, and the worst p99 once the fault has settled, in ms. The calm p99 is 60 to 67. Two of the rig's prices were mended
+All figures are from [stories](../docs/internals/stories.md), one seed each: the worst delay, and the worst p99 once the fault has settled, in ms. The calm p99 is 60 to 67. Two of the rig's prices were mended
 during this work, so rows marked † overstate what history and busy clients cost. A p99 over 5 s moves by about 10 ms with any change at all.
 
 ## Two members that spam

@@ -19,7 +19,7 @@ The loops that replace them are in [controls.md](../docs/reference/controls.md#l
 
 ## Figures
 
-[Stories](../docs/guides/stories.md), one seed each, before and after this change alone. The first figure is the longest delay, and the second the p99 of the worst window that the target covers. The calm p99 is 66 ms.
+[Stories](../docs/internals/stories.md), one seed each, before and after this change alone. The first figure is the longest delay, and the second the p99 of the worst window that the target covers. The calm p99 is 66 ms.
 
 | Story | Before, ms | After, ms |
 |---|---|---|

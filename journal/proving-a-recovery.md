@@ -53,7 +53,7 @@ A folder of format level 1 holds the bases without the signatures. Its node trus
 
 ## Why the simulator missed it
 
-It leaked a key only once every honest machine had the change, let no thief connect, and had no lie about a recovery. It now has [all three, and seats that lie in turn](../docs/guides/simulator.md#stolen-keys).
+It leaked a key only once every honest machine had the change, let no thief connect, and had no lie about a recovery. It now has [all three, and seats that lie in turn](../docs/internals/simulator.md#stolen-keys).
 
 | Planted bug | Caught by | First seed |
 |---|---|---|

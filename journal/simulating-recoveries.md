@@ -2,7 +2,7 @@
 
 **The problem.** Random runs never had a recovery, used only named publisher IDs, never read a write back from another process, and gave every link the same delay.
 
-**What we built.** Five options, which [the guide](../docs/guides/simulator.md#recoveries) describes. Without them a seed means what it did: the first forty sent the same bytes before and after.
+**What we built.** Five options, which [the guide](../docs/internals/simulator.md#recoveries) describes. Without them a seed means what it did: the first forty sent the same bytes before and after.
 When a plan is made, the checks first require that it keeps all that an honest reporter holds. They then rewind their own record of each log to the base, and go on with every invariant.
 
 **What they found,** in over 4,000 seeds: [NEW-SIM-1](bugs/bug-new-sim-1.md), [2](bugs/bug-new-sim-2.md), [3](bugs/bug-new-sim-3.md), [4](bugs/bug-new-sim-4.md), [5](bugs/bug-new-sim-5.md), [6](bugs/bug-new-sim-6.md), [7](bugs/bug-new-sim-7.md), [8](bugs/bug-new-sim-8.md), [9](bugs/bug-new-sim-9.md) and [10](bugs/bug-new-sim-10.md).

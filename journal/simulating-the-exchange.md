@@ -1,6 +1,6 @@
 # Simulating the exchange
 
-[docs/guides/simulator.md](../docs/guides/simulator.md) says what the simulator does. This page says why, and what it found.
+[docs/internals/simulator.md](../docs/internals/simulator.md) says what the simulator does. This page says why, and what it found.
 
 ## Decisions
 

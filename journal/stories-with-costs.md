@@ -2,7 +2,7 @@
 
 **Problem.** Any trouble cost seconds, and no test showed it. In the simulator computing took no time, and a run on real machines takes ten machines and five minutes, and never repeats itself.
 
-**Decision.** A second `Platform`, in `testing/stories`, on which all work takes simulated time. [The guide](../docs/guides/stories.md) says how to use it.
+**Decision.** A second `Platform`, in `testing/stories`, on which all work takes simulated time. [The guide](../docs/internals/stories.md) says how to use it.
 
 ## Options
 

@@ -70,6 +70,11 @@ class DocumentsTest {
     }
 
     @Test
+    void theReadmeIsShort() throws IOException {
+        assertThat(Files.size(Path.of("../../README.md"))).isLessThanOrEqualTo(8_000);
+    }
+
+    @Test
     void theGuideGivesTheDataFoldersVersion() throws IOException {
         String stamp = Files.readString(
                 Path.of("../../broker/storage/src/main/java/org/tallystick/storage/journal/FolderStamp.java"));

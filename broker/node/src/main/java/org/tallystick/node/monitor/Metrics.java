@@ -13,16 +13,13 @@ import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusNamingConvention;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.Meters;
@@ -74,21 +71,19 @@ public final class Metrics {
     }
 
     private static PrometheusMeterRegistry configure(PrometheusMeterRegistry registry, Seat seat) {
+        var names = new MetricNames();
         registry.config()
                 .commonTags("member", seat.roster().memberName(seat.member()), "group", "" + seat.groupId())
-                .namingConvention(new PrometheusNamingConvention() {
-                    @Override
-                    public String name(String name, Meter.Type type, @Nullable String unit) {
-                        boolean isStandard = name.startsWith("jvm.") || name.startsWith("process.");
-                        return super.name(isStandard ? name : "tallystick." + name.replace('-', '.'), type, unit);
-                    }
-                })
+                .namingConvention(names)
                 .meterFilter(new MeterFilter() {
                     @Override
                     public Meter.Id map(Meter.Id id) {
-                        String help = Objects.requireNonNullElse(
-                                id.getDescription(), "See Metrics in docs/guides/operations.md.");
-                        return new Meter.Id(id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), help, id.getType());
+                        return new Meter.Id(
+                                id.getName(),
+                                Tags.of(id.getTags()),
+                                id.getBaseUnit(),
+                                names.meaningOf(id),
+                                id.getType());
                     }
 
                     @Override
@@ -113,7 +108,6 @@ public final class Metrics {
 
     /** Serving is deterministic and depends on no library with a clock, so it keeps plain counts. */
     private void addServing(Supplier<Map<String, Long>> counters) {
-        String help = "See Counters in docs/reference/node.md.";
         for (String name : counters.get().keySet()) {
             DoubleSupplier reading = () -> counters.get().getOrDefault(name, 0L);
             switch (name) {
@@ -122,78 +116,41 @@ public final class Metrics {
                         "clients.backlog-reads",
                         "admission.credit-bytes",
                         "admission.held-bytes",
-                        "admission.waiting-bytes" -> level(name, help, reading);
+                        "admission.waiting-bytes" -> level(name, reading);
                 case "admission.delay-micros", "admission.usual-delay-micros" ->
-                    level(name.replace("-micros", ".seconds"), help, () -> reading.getAsDouble() / 1e6);
+                    level(name.replace("-micros", ".seconds"), () -> reading.getAsDouble() / 1e6);
                 case "clients.wait-micros" ->
-                    total("clients.wait.seconds", help, Tags.empty(), () -> reading.getAsDouble() / 1e6);
-                default -> total(name, help, Tags.empty(), reading);
+                    total("clients.wait.seconds", Tags.empty(), () -> reading.getAsDouble() / 1e6);
+                default -> total(name, Tags.empty(), reading);
             }
         }
     }
 
     private void addReplica(HealthSampler healthSampler) {
-        level(
-                "healthy",
-                "1 while /health answers 200.",
-                () -> oneIf(healthSampler.whyUnhealthy().isEmpty()));
-        level(
-                "ready",
-                "1 while /ready answers 200.",
-                () -> oneIf(healthSampler.whyNotReady().isEmpty()));
-        level(
-                "halted",
-                "1 while this node sees that its group does not certify.",
-                () -> oneIf(healthSampler.whyHalted().isPresent()));
-        level(
-                "voters",
-                "Members that it hears and that say that they vote.",
-                () -> healthSampler.status().voters());
-        level(
-                "longest.wait.seconds",
-                "How long the oldest slice has waited for its certificate.",
-                () -> healthSampler.status().longestWaitMillis() / 1e3);
-        level("quorum", "How many members publishing needs.", seat::quorum);
-        level(
-                "partitions",
-                "Partitions that this node holds.",
-                () -> healthSampler.status().partitions());
-        level(
-                "partitions.abstaining",
-                "Those in which it may not vote.",
-                () -> healthSampler.status().abstaining());
-        level(
-                "partitions.leaderless",
-                "Those that wait for a new leader.",
-                () -> healthSampler.status().changingView());
-        level(
-                "governance.height",
-                "Batches in the governance log.",
-                () -> healthSampler.status().governanceHeight());
-        total(
-                "leader.changes",
-                "Of all partitions.",
-                Tags.empty(),
-                () -> healthSampler.status().leaderChanges());
-        total(
-                "batches.certified",
-                "Of all partitions.",
-                Tags.empty(),
-                () -> healthSampler.status().certifiedBatches());
+        level("healthy", () -> oneIf(healthSampler.whyUnhealthy().isEmpty()));
+        level("ready", () -> oneIf(healthSampler.whyNotReady().isEmpty()));
+        level("halted", () -> oneIf(healthSampler.whyHalted().isPresent()));
+        level("voters", () -> healthSampler.status().voters());
+        level("longest.wait.seconds", () -> healthSampler.status().longestWaitMillis() / 1e3);
+        level("quorum", seat::quorum);
+        level("partitions", () -> healthSampler.status().partitions());
+        level("partitions.abstaining", () -> healthSampler.status().abstaining());
+        level("partitions.leaderless", () -> healthSampler.status().changingView());
+        level("governance.height", () -> healthSampler.status().governanceHeight());
+        total("leader.changes", Tags.empty(), () -> healthSampler.status().leaderChanges());
+        total("batches.certified", Tags.empty(), () -> healthSampler.status().certifiedBatches());
         for (Standing standing : Standing.values()) {
             Tags tags = Tags.of("standing", standing.name().toLowerCase(Locale.ROOT));
-            level("standing", "1 for the present one.", tags, () -> oneIf(healthSampler.shownStanding() == standing));
+            level("standing", tags, () -> oneIf(healthSampler.shownStanding() == standing));
         }
         for (int i = 0; i < seat.size(); i++) {
             int member = i;
             level(
                     "peers.alive",
-                    "1 if this node hears it.",
                     Meters.about(seat, member),
                     () -> oneIf(healthSampler.status().alive().get(member)));
             level(
                     "partitions.led",
-                    "Partitions that it leads.",
                     Meters.about(seat, member),
                     () -> healthSampler.status().ledBy().get(member));
         }
@@ -205,7 +162,6 @@ public final class Metrics {
         new UptimeMetrics().bindTo(registry);
         total(
                 "process.cpu.seconds",
-                "Processor time used.",
                 Tags.empty(),
                 () -> ProcessHandle.current()
                                 .info()
@@ -216,22 +172,21 @@ public final class Metrics {
         // Read when scraped. The library's own meter would run code after every collection.
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             Tags tags = Tags.of("gc", collector.getName());
-            total("jvm.gc.seconds", "Time spent in collections.", tags, () -> collector.getCollectionTime() / 1e3);
+            total("jvm.gc.seconds", tags, () -> collector.getCollectionTime() / 1e3);
         }
     }
 
-    private void level(String name, String help, DoubleSupplier reading) {
-        level(name, help, Tags.empty(), reading);
+    private void level(String name, DoubleSupplier reading) {
+        level(name, Tags.empty(), reading);
     }
 
-    private void level(String metric, String help, Tags tags, DoubleSupplier reading) {
-        Gauge.builder(metric, reading::getAsDouble).description(help).tags(tags).register(registry);
+    private void level(String metric, Tags tags, DoubleSupplier reading) {
+        Gauge.builder(metric, reading::getAsDouble).tags(tags).register(registry);
     }
 
     /** The registry holds its first argument weakly, so that is this object and not the reading. */
-    private void total(String metric, String help, Tags tags, DoubleSupplier reading) {
+    private void total(String metric, Tags tags, DoubleSupplier reading) {
         FunctionCounter.builder(metric, this, _ -> reading.getAsDouble())
-                .description(help)
                 .tags(tags)
                 .register(registry);
     }

@@ -25,7 +25,7 @@ public final class Meters {
         return Tags.of(PEER, seat.roster().memberName(member));
     }
 
-    /** The counters of docs/reference/node.md: whole numbers, with the unit of time and the member's number in the name. Histograms are left out. */
+    /** The counters of docs/reference/metrics.md: whole numbers, with the unit of time and the member's number in the name. Histograms are left out. */
     public static Map<String, Long> counters(MeterRegistry meters, Seat seat) {
         var counters = new TreeMap<String, Long>();
         meters.forEachMeter(meter -> {

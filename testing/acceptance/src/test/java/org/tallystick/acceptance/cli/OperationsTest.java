@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +55,7 @@ class OperationsTest {
             await(prometheus, "count(tallystick_ready == 1) == 4");
             trafficShowsButAddsNoSeries(prometheus, ports.getFirst());
             allThatTheRulesAndTheDashboardNameExists(prometheus);
+            thePageOfMetricsIsAScrape(ports.get(1));
             statusAndDoctorFindNothingWrong(prometheus);
             aLiarIsNamedAndDoesNotFloodTheLog(prometheus, exchange);
             theLossOfMembersShows(prometheus, exchange, ports.getFirst());
@@ -99,6 +102,26 @@ class OperationsTest {
         await(
                 "all rules are evaluated",
                 () -> prometheus.healthOfRules().stream().distinct().toList().equals(List.of("ok")));
+    }
+
+    private static void thePageOfMetricsIsAScrape(Address node) throws Exception {
+        String table = Pattern.compile("# HELP tallystick_(\\w+) (.*)\\n# TYPE \\w+ (\\w+)\\n\\w+\\{(.*)}")
+                .matcher(Prometheus.get(node, "/metrics").body())
+                .results()
+                .filter(metric -> !metric.group(1).endsWith("_max"))
+                .map(metric -> {
+                    assertThat(metric.group(2))
+                            .as("%s in meanings.properties", metric.group(1))
+                            .isNotBlank();
+                    String label = metric.group(4)
+                            .replaceAll("\\b(group|member|le)=\"[^\"]*\"|=\"[^\"]*\"|,", " ")
+                            .strip();
+                    return "| `%s` | %s | %s | %s |\n"
+                            .formatted(metric.group(1), label, metric.group(3), metric.group(2));
+                })
+                .collect(Collectors.joining("", "| `tallystick_` | Label | Type | Meaning |\n|---|---|---|---|\n", ""));
+
+        GeneratedPage.mustEndWith("metrics.md", table);
     }
 
     private void statusAndDoctorFindNothingWrong(Prometheus prometheus) {
