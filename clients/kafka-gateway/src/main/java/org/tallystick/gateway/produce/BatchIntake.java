@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.TimestampLead;
 
 /**
  * Unpacks one connection's batches, one at a time, as fast as its user's allowance and memory let it. P2: it waits for those, since a
@@ -17,12 +18,14 @@ import org.tallystick.gateway.wire.MemoryShare;
  */
 final class BatchIntake {
     private final MemoryShare memory;
+    private final TimestampLead lead;
     private final ScheduledExecutorService thread;
     private CompletableFuture<Boolean> taken = CompletableFuture.completedFuture(false);
     private boolean isClosed;
 
-    BatchIntake(MemoryShare memory, ScheduledExecutorService thread) {
+    BatchIntake(MemoryShare memory, TimestampLead lead, ScheduledExecutorService thread) {
         this.memory = memory;
+        this.lead = lead;
         this.thread = thread;
     }
 
@@ -43,7 +46,8 @@ final class BatchIntake {
             var _ = thread.schedule(() -> waited.complete(null), waitNanos, TimeUnit.NANOSECONDS);
             return waited.thenCompose(_ -> take(records, sender, deadline, mayWait));
         }
-        IncomingBatch batch = IncomingBatch.of(records, sender, memory.unpacking());
+        long latestMillis = lead.latestAt(System.currentTimeMillis());
+        IncomingBatch batch = IncomingBatch.of(records, sender, latestMillis, memory.unpacking());
         if (batch.refusal() != null) {
             return CompletableFuture.completedFuture(batch);
         }
@@ -56,7 +60,7 @@ final class BatchIntake {
         // The records are let go of while there is no memory for them, and are unpacked again.
         return Futures.on(thread, taken.completeOnTimeout(false, deadline.leftNanos(), TimeUnit.NANOSECONDS))
                 .thenApply(isTaken -> isTaken
-                        ? IncomingBatch.of(records, sender, memory.unpacking())
+                        ? IncomingBatch.of(records, sender, latestMillis, memory.unpacking())
                         : IncomingBatch.refused(
                                 records, sender, new NotEnoughReplicasException(memory.describeLack())));
     }

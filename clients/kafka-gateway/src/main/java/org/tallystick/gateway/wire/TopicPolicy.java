@@ -20,13 +20,16 @@ public record TopicPolicy(
         Map<String, AppSet> publishers,
         Map<String, AppSet> readers,
         boolean encrypts,
-        int partitionsOnFirstUse) {
+        int partitionsOnFirstUse,
+        TimestampLead timestampLead) {
     public static final String ALL = "*";
 
-    public static final TopicPolicy DEFAULT = new TopicPolicy(Set.of(), Map.of(), Map.of(), false, 0);
+    public static final TopicPolicy DEFAULT =
+            new TopicPolicy(Set.of(), Map.of(), Map.of(), false, 0, TimestampLead.DEFAULT);
 
     /** For an exchange whose members are all one person's. */
-    public static final TopicPolicy LOCAL = new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, 1);
+    public static final TopicPolicy LOCAL =
+            new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, 1, TimestampLead.DEFAULT);
 
     public TopicPolicy {
         commonTopics = Set.copyOf(commonTopics);
@@ -36,11 +39,13 @@ public record TopicPolicy(
 
     /** A Kafka app cannot ask who owns a name, so a rival could otherwise create that app's dead-letter topic first, and read it. */
     boolean serves(Topic topic, String member) {
-        return !topic.isCommon()
-                || topic.owner().equals(member)
-                || commonTopics.contains(topic.name())
-                // Its apps count on secrecy, and whoever owns a topic reads it.
-                || (commonTopics.contains(ALL) && !encrypts);
+        // Where it encrypts, its apps count on secrecy, and whoever owns a topic reads it.
+        return expectsOwnerOf(topic, member) || (commonTopics.contains(ALL) && !encrypts);
+    }
+
+    /** Whether the topic is the member's own, or its name or the operator says that it is another's. */
+    boolean expectsOwnerOf(Topic topic, String member) {
+        return !topic.isCommon() || topic.owner().equals(member) || commonTopics.contains(topic.name());
     }
 
     /** For a topic whose creator names no number. */
