@@ -144,7 +144,8 @@ public final class TopicAdmin {
     private static CompletableFuture<CreatableTopicResult> refuseAsTaken(GatewayApp app, CreatableTopic asked) {
         return app.usableTopic(asked.name()).thenApply(topic -> {
             String terms = "It belongs to " + topic.owner() + ", and has " + topic.terms() + ".";
-            if (new TopicSettings(asked.configs()).askForEncryption() && !app.keepsSecrets(topic)) {
+            if (new TopicSettings(asked.configs(), app.policy().timestampLead()).askForEncryption()
+                    && !app.keepsSecrets(topic)) {
                 throw new PolicyViolationException("The name '" + topic.name()
                         + "' is that of a topic which would not keep this app's records secret. " + terms
                         + " Choose another name.");
