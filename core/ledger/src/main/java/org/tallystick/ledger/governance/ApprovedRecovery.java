@@ -1,4 +1,5 @@
 package org.tallystick.ledger.governance;
+import org.tallystick.ledger.crypto.SignatureCache;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
@@ -24,6 +25,9 @@ import org.tallystick.ledger.roster.Roster;
 public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) implements Encodable {
     static final int TYPE = 8;
 
+    /** Every peer's survey carries the same approvals. */
+    private static final SignatureCache CHECKED = new SignatureCache(1024);
+
     public record Approval(int member, Signature signature) implements Encodable {
         public static Approval sign(Digest exchange, SigningKey authority, int member, RecoveryPlan plan) {
             return new Approval(member, authority.sign(SignaturePurpose.RECOVERY.message(exchange, plan)));
@@ -43,7 +47,7 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
 
         private boolean isBy(VerifyingKey authority, RecoveryPlan plan, Roster roster) {
             return plan.reporter(member).isPresent()
-                    && authority.verifies(SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
+                    && CHECKED.verifies(authority, SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
         }
 
         public static Approval read(ByteReader in) {

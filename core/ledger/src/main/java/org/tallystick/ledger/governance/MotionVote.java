@@ -1,4 +1,5 @@
 package org.tallystick.ledger.governance;
+import org.tallystick.ledger.crypto.SignatureCache;
 
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
@@ -16,6 +17,9 @@ import org.tallystick.ledger.roster.Roster;
 public record MotionVote(Digest motion, int member, boolean approves, Signature signature) implements Encodable {
     static final int TYPE = 4;
 
+    /** A replay meets each vote twice: when it is cast, and when its motion is enacted. */
+    private static final SignatureCache CHECKED = new SignatureCache(4096);
+
     public static boolean isTypeOf(byte[] record) {
         return record.length > 0 && record[0] == TYPE;
     }
@@ -30,7 +34,7 @@ public record MotionVote(Digest motion, int member, boolean approves, Signature 
 
     boolean isSignedByOneOf(List<Member> members, Digest exchange) {
         return member < members.size()
-                && members.get(member).authority().verifies(message(exchange, motion, member, approves), signature);
+                && CHECKED.verifies(members.get(member).authority(), message(exchange, motion, member, approves), signature);
     }
 
     private static byte[] message(Digest exchange, Digest motion, int member, boolean approves) {

@@ -1,4 +1,7 @@
 package org.tallystick.faults.lies;
+import java.util.stream.Stream;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
@@ -46,6 +49,25 @@ final class ExtremeValues {
     private static final List<Long> LARGEST_LONGS = List.of((1L << 62) - 1, Long.MAX_VALUE, Long.MIN_VALUE, -1L);
     private static final List<Integer> LARGEST_INTS = List.of(Integer.MAX_VALUE, 0xffff, 0xff);
     private static final int TRIES_PER_FIELD = 3;
+
+    private record Component(String fullName, Method accessor) {}
+
+    private static final ClassValue<List<Component>> COMPONENTS = new ClassValue<>() {
+        @Override
+        protected List<Component> computeValue(Class<?> type) {
+            return Stream.of(type.getRecordComponents())
+                    .map(each -> new Component(type.getName() + "." + each.getName(), each.getAccessor()))
+                    .toList();
+        }
+    };
+
+    private static final ClassValue<Constructor<?>> CONSTRUCTORS = new ClassValue<>() {
+        @Override
+        protected Constructor<?> computeValue(Class<?> type) {
+            Class<?>[] types = Stream.of(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new);
+            return (Constructor<?>) reflect(() -> type.getConstructor(types));
+        }
+    };
 
     private final Dice dice;
     private final int members;
@@ -207,22 +229,18 @@ final class ExtremeValues {
 
     private void collectFromRecord(
             Record record, UnaryOperator<Object> replace, Map<String, List<Supplier<Object>>> fields) {
-        RecordComponent[] components = record.getClass().getRecordComponents();
-        @Nullable Object[] values = new Object[components.length];
-        for (int i = 0; i < components.length; i++) {
+        List<Component> components = COMPONENTS.get(record.getClass());
+        @Nullable Object[] values = new Object[components.size()];
+        for (int i = 0; i < values.length; i++) {
             int index = i;
-            values[i] = reflect(() -> components[index].getAccessor().invoke(record));
+            values[i] = reflect(() -> components.get(index).accessor.invoke(record));
             collect(
-                    record.getClass().getName() + "." + components[i].getName(),
+                    components.get(i).fullName,
                     values[i],
                     other -> {
                         @Nullable Object[] changed = values.clone();
                         changed[index] = other;
-                        Class<?>[] types = Arrays.stream(components)
-                                .map(RecordComponent::getType)
-                                .toArray(Class<?>[]::new);
-                        return replace.apply(reflect(
-                                () -> record.getClass().getConstructor(types).newInstance(changed)));
+                        return replace.apply(reflect(() -> CONSTRUCTORS.get(record.getClass()).newInstance(changed)));
                     },
                     fields);
         }

@@ -1,4 +1,8 @@
 package org.tallystick.simulator.machine;
+import java.util.stream.Stream;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandle;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -31,25 +35,33 @@ public final class HeapWalk {
     private static final int REFERENCE_BYTES = 8;
     private static final String NATIVE_KEY_LISTS = "com.amazon.corretto.crypto.provider.Janitor$";
 
-    private static final ClassValue<List<Field>> REFERENCES = new ClassValue<>() {
+    /** About as many as an idle node has. */
+    private static final int USUAL_OBJECTS = 4_000;
+
+    /**
+     * How to walk the objects of one class.
+     *
+     * @param references gives an array of all that an object's fields refer to. To read each field by itself took a twentieth of a
+     *     sweep's time.
+     */
+    private record Layout(MethodHandle references, boolean isContainer) {}
+
+    private static final ClassValue<Layout> LAYOUTS = new ClassValue<>() {
         @Override
-        protected List<Field> computeValue(Class<?> type) {
-            var fields = new ArrayList<Field>();
-            for (Class<?> level = type; level != null && !isOpaque(level); level = level.getSuperclass()) {
-                for (Field field : level.getDeclaredFields()) {
-                    if (!Modifier.isStatic(field.getModifiers())
-                            && !field.getType().isPrimitive()
-                            && !linksToOthersKeys(field)
-                            && field.trySetAccessible()) {
-                        fields.add(field);
-                    }
-                }
-            }
-            return fields;
+        protected Layout computeValue(Class<?> type) {
+            MethodHandle[] getters = gettersOf(type);
+            MethodHandle toArray = MethodHandles.identity(Object[].class).asCollector(Object[].class, getters.length);
+            return new Layout(
+                    MethodHandles.permuteArguments(
+                            MethodHandles.filterArguments(toArray, 0, getters),
+                            MethodType.methodType(Object[].class, Object.class),
+                            new int[getters.length]),
+                    // The product's own lists and maps make their items on demand, so only their fields count.
+                    type.isArray() || type.getModule().isNamed() || HashMap.class.isAssignableFrom(type));
         }
     };
 
-    private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final IdentityHashMap<Object, Object> seen = new IdentityHashMap<>(USUAL_OBJECTS);
     private final ArrayDeque<Object> pending = new ArrayDeque<>();
     private long bytes;
 
@@ -62,6 +74,25 @@ public final class HeapWalk {
             walk.visit(walk.pending.remove());
         }
         return walk.bytes;
+    }
+
+    private static MethodHandle[] gettersOf(Class<?> type) {
+        return Stream.<Class<?>>iterate(type, level -> !isOpaque(level), Class::getSuperclass)
+                .flatMap(level -> Stream.of(level.getDeclaredFields()))
+                .filter(field -> !Modifier.isStatic(field.getModifiers())
+                        && !field.getType().isPrimitive()
+                        && !linksToOthersKeys(field)
+                        && field.trySetAccessible())
+                .map(HeapWalk::getterOf)
+                .toArray(MethodHandle[]::new);
+    }
+
+    private static MethodHandle getterOf(Field field) {
+        try {
+            return MethodHandles.lookup().unreflectGetter(field).asType(MethodType.genericMethodType(1));
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static boolean isOpaque(Class<?> type) {
@@ -83,16 +114,31 @@ public final class HeapWalk {
 
     private void reach(@Nullable Object object) {
         bytes += REFERENCE_BYTES;
-        if (object != null && seen.add(object)) {
+        follow(object);
+    }
+
+    private void reachAll(@Nullable Object[] objects) {
+        bytes += (long) REFERENCE_BYTES * objects.length;
+        for (Object object : objects) {
+            follow(object);
+        }
+    }
+
+    private void follow(@Nullable Object object) {
+        if (object != null && seen.put(object, object) == null) {
             pending.add(object);
         }
     }
 
     private void visit(Object object) {
         bytes += OBJECT_BYTES;
-        REFERENCES.get(object.getClass()).forEach(field -> reach(valueOf(field, object)));
-        // The product's own lists and maps make their items on demand, so only their fields count.
-        if (object.getClass().isArray() || object.getClass().getModule().isNamed() || object instanceof HashMap) {
+        Layout layout = LAYOUTS.get(object.getClass());
+        try {
+            reachAll((Object[]) layout.references.invokeExact(object));
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+        if (layout.isContainer) {
             visitContents(object);
         }
     }
@@ -101,7 +147,7 @@ public final class HeapWalk {
     private void visitContents(Object object) {
         switch (object) {
             case byte[] array -> bytes += array.length;
-            case Object[] array -> Arrays.stream(array).forEach(this::reach);
+            case Object[] array -> reachAll(array);
             case ByteBuffer buffer -> bytes += buffer.capacity();
             case Collection<?> items -> items.forEach(this::reach);
             case Map<?, ?> map ->
@@ -114,14 +160,6 @@ public final class HeapWalk {
             case AtomicReferenceArray<?> array ->
                 IntStream.range(0, array.length()).forEach(i -> reach(array.get(i)));
             default -> bytes += object.getClass().isArray() ? (long) Array.getLength(object) * Long.BYTES : 0;
-        }
-    }
-
-    private static @Nullable Object valueOf(Field field, Object owner) {
-        try {
-            return field.get(owner);
-        } catch (IllegalAccessException e) {
-            throw new IllegalStateException(e);
         }
     }
 }

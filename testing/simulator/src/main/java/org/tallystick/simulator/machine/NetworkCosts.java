@@ -1,4 +1,5 @@
 package org.tallystick.simulator.machine;
+import java.util.IdentityHashMap;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,17 +8,21 @@ import java.util.Set;
 
 /** What one machine has sent to other nodes, and been sent by apps, over all its restarts. */
 public final class NetworkCosts {
-    private final Set<SimulatedMachine> neighbours = new HashSet<>();
-    private final Map<SimulatedMachine, Long> bytesByReceiver = new HashMap<>();
+    private final IdentityHashMap<SimulatedMachine, OneWayLink> links = new IdentityHashMap<>();
     private long bytesFromApps;
     private long messages;
     private long bytes;
 
+    OneWayLink linkTo(SimulatedMachine receiver) {
+        return links.computeIfAbsent(receiver, _ -> new OneWayLink());
+    }
+
     void onSent(SimulatedMachine to, int sizeBytes) {
-        neighbours.add(to);
+        OneWayLink link = linkTo(to);
+        link.isInUse = true;
+        link.bytesSent += sizeBytes;
         messages++;
         bytes += sizeBytes;
-        bytesByReceiver.merge(to, (long) sizeBytes, Long::sum);
     }
 
     void onRequest(int sizeBytes) {
@@ -25,7 +30,7 @@ public final class NetworkCosts {
     }
 
     public long bytesTo(SimulatedMachine receiver) {
-        return bytesByReceiver.getOrDefault(receiver, 0L);
+        return linkTo(receiver).bytesSent;
     }
 
     public long bytesFromApps() {
@@ -34,11 +39,11 @@ public final class NetworkCosts {
 
     /** How many nodes it has ever sent anything to, or been asked by. */
     public int neighbours() {
-        return neighbours.size();
+        return (int) links.values().stream().filter(link -> link.isInUse).count();
     }
 
     void onAskedBy(SimulatedMachine child) {
-        neighbours.add(child);
+        linkTo(child).isInUse = true;
     }
 
     public long messages() {

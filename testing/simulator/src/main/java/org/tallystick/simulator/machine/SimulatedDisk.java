@@ -1,4 +1,5 @@
 package org.tallystick.simulator.machine;
+import java.util.NavigableMap;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,7 +22,7 @@ import org.tallystick.storage.device.Disk;
 public final class SimulatedDisk implements Disk {
     private final PowerSupply power;
     private final LongSupplier freeBytes;
-    private final Map<String, SimulatedFile> files = new TreeMap<>();
+    private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
     private final Map<String, SimulatedFile> syncedNames = new TreeMap<>();
     private final List<Runnable> unsyncedNameChanges = new ArrayList<>();
     private long syncs;
@@ -150,9 +151,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     long sizeBytes(String namePrefix) {
-        return files.entrySet().stream()
-                .filter(file -> file.getKey().startsWith(namePrefix))
-                .map(Map.Entry::getValue)
+        return files.subMap(namePrefix, namePrefix + Character.MAX_VALUE).values().stream()
                 .distinct()
                 .mapToLong(SimulatedFile::size)
                 .sum();

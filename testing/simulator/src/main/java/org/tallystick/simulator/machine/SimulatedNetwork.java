@@ -37,12 +37,6 @@ public final class SimulatedNetwork {
 
     private record Delay(Blockage which, long micros) {}
 
-    private record Link(SimulatedMachine from, SimulatedMachine to, Lane lane) {}
-
-    private record Route(SimulatedMachine from, SimulatedMachine to) {}
-
-    private record Shape(long micros, long bytesPerSecond) {}
-
     private final World world;
     private final Dice dice;
     private final MessageRecord messageRecord;
@@ -50,11 +44,9 @@ public final class SimulatedNetwork {
     private final List<SimulatedMachine> machines = new ArrayList<>();
     private final List<Blockage> blockages = new ArrayList<>();
     private final List<Delay> delays = new ArrayList<>();
-    private final Map<Link, Long> lastArrivalMicros = new HashMap<>();
     private final Map<SimulatedMachine, Long> busyUntilMicros = new HashMap<>();
     private final List<BiConsumer<SimulatedMachine, PeerMessage>> taps = new ArrayList<>();
-    private final Map<Route, Shape> shapes = new HashMap<>();
-    private final Map<Link, Long> sendingUntilMicros = new HashMap<>();
+    private boolean hasShapedLinks;
     private Conditions conditions = Conditions.FAIR;
     private long latencyMicros = 500;
     private ToLongFunction<PeerMessage> microsToTakeIn = _ -> 0;
@@ -107,11 +99,12 @@ public final class SimulatedNetwork {
 
     /** Makes one direction of a link so much longer, and so narrow. Each lane is a connection of its own, and has that width. */
     public void shapeLink(SimulatedMachine from, SimulatedMachine to, long micros, long bytesPerSecond) {
-        shapes.put(new Route(from, to), new Shape(micros, bytesPerSecond));
+        from.costs().linkTo(to).shape(micros, bytesPerSecond);
+ hasShapedLinks = true;
     }
 
     public boolean hasShapedLinks() {
-        return !shapes.isEmpty();
+        return hasShapedLinks;
     }
 
     /** From now on each machine takes in one message at a time, and needs so long for it. The others wait their turn. */
@@ -155,10 +148,14 @@ public final class SimulatedNetwork {
         world.trace(from, () -> "-> " + members + " " + TraceFormat.message(message, messageRecord));
         checker.onSent(from.member(), message);
         taps.forEach(tap -> tap.accept(from, message));
+        PresentedIdentity identity = from.identity();
+        long receivers = 0;
+        for (int member : members) {
+            receivers |= 1L << member;
+        }
         for (SimulatedMachine to : machines) {
-            if (members.contains(to.member())) {
+            if ((receivers >> to.member() & 1) != 0) {
                 from.costs().onSent(to, bytes.length);
-                PresentedIdentity identity = from.identity();
                 Runnable arrival = () -> takeIn(to, message, () -> to.receive(from, identity, message));
                 carry(from, to, message, bytes.length, arrivesAt, arrival);
                 if (befalls(conditions.duplication, Accident.MESSAGE_DUPLICATED)) {
@@ -219,15 +216,8 @@ public final class SimulatedNetwork {
     }
 
     private long drawArrival(SimulatedMachine from, SimulatedMachine to, PeerMessage message, int bytes) {
-        long arrival = world.nowMicros() + drawLatencyMicros();
-        Shape shape = shapes.isEmpty() ? null : shapes.get(new Route(from, to));
-        if (shape != null) {
-            var link = new Link(from, to, message.lane());
-            long sentAt = Math.max(world.nowMicros(), sendingUntilMicros.getOrDefault(link, 0L))
-                    + bytes * World.SECOND / shape.bytesPerSecond;
-            sendingUntilMicros.put(link, sentAt);
-            arrival += sentAt - world.nowMicros() + shape.micros;
-        }
+        OneWayLink link = from.costs().linkTo(to);
+        long arrival = link.cross(message.lane(), bytes, world.nowMicros()) + drawLatencyMicros();
         for (Delay delay : delays) {
             arrival += delay.which.blocks(from, to, message) ? delay.micros : 0;
         }
@@ -238,7 +228,7 @@ public final class SimulatedNetwork {
             arrival += befalls(conditions.delay, Accident.MESSAGE_DELAYED)
                     ? dice.anyScale(latencyMicros, World.SECOND)
                     : 0;
-            arrival = lastArrivalMicros.merge(new Link(from, to, message.lane()), arrival, Math::max);
+            arrival = link.inOrder(message.lane(), arrival);
         }
         return arrival;
     }

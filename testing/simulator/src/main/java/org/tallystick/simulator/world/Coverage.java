@@ -1,4 +1,6 @@
 package org.tallystick.simulator.world;
+import java.util.stream.Stream;
+import java.util.HashMap;
 
 import java.util.Comparator;
 import java.util.List;
@@ -8,9 +10,7 @@ import java.util.TreeMap;
 
 /** How often each fault, lie and milestone took place. It shows that a run did not pass by doing nothing. */
 public final class Coverage {
-    private final Map<Enum<?>, Long> counts = new TreeMap<>(Comparator.<Enum<?>, String>comparing(
-                    what -> what.getDeclaringClass().getName())
-            .thenComparingInt(Enum::ordinal));
+    private final Map<Enum<?>, Long> counts = new HashMap<>();
 
     public void count(Enum<?> what) {
         counts.merge(what, 1L, Long::sum);
@@ -26,7 +26,7 @@ public final class Coverage {
 
     /** Those of the kind that took place at least once. */
     public <E extends Enum<E>> List<E> seen(Class<E> kind) {
-        return counts.keySet().stream().filter(kind::isInstance).map(kind::cast).toList();
+        return Stream.of(kind.getEnumConstants()).filter(counts::containsKey).toList();
     }
 
     public static String nameOf(Enum<?> what) {
