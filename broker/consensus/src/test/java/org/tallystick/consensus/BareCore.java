@@ -38,6 +38,9 @@ public final class BareCore implements Clock {
     /** The records of all flushes. */
     public final List<JournalRecord> journal = new ArrayList<>();
 
+    /** The sender of each message that the core has found badly signed. */
+    final List<Integer> rejected = new ArrayList<>();
+
     public long now;
 
     /** @param hasTopic whether its disk holds those two batches, or nothing at all */
@@ -53,10 +56,11 @@ public final class BareCore implements Clock {
                 .flatMap(range -> range.batches().stream())
                 .toList();
         var signer = new EnvelopeSigner(host.seat, SigningKey.generate(new Random(1)), journal::addAll);
-        Effects effects = answering(Effects.class, (_, _, arguments) -> {
+        Effects effects = answering(Effects.class, (_, method, arguments) -> {
             switch (arguments[0]) {
                 case Flush flush -> sent.addAll(signer.syncAndSign(flush));
                 case PeerMessage message -> sent.add(message);
+                case Integer member when method.getName().equals("rejected") -> rejected.add(member);
                 default -> {}
             }
             return null;

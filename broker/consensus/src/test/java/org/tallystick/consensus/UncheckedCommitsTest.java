@@ -97,6 +97,20 @@ class UncheckedCommitsTest {
         assertThat(counterShownTo(BOOT + 1)).isEqualTo(10);
     }
 
+    /** Each costs the replica's own thread a check, so a flood of them must get its sender ignored (P9). */
+    @Test
+    void everyCheckThatFailsCountsAgainstTheSender() throws InvalidProofException {
+        hear(PEER, Phase.COMMIT, 10, BOOT);
+        assertThat(bare.rejected).isEmpty();
+
+        hear(WRONG_KEY, Phase.COMMIT, 20, BOOT + 1);
+        hear(PEER, Phase.COMMIT, Progress.counterAt(1, 0), BOOT + 1);
+        hear(WRONG_KEY, Phase.COMMIT, 11, BOOT);
+        counterShownTo(BOOT + 1);
+
+        assertThat(bare.rejected).containsExactly(PEER, PEER, PEER);
+    }
+
     private void hear(int key, Phase phase, long counter, long boot) throws InvalidProofException {
         Envelope envelope = signedBy(key, List.of(new Progress(counter, boot, boot), vote(phase)));
         inspector.inspect(PEER, envelope);

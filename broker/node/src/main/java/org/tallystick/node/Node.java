@@ -134,6 +134,7 @@ public final class Node implements AutoCloseable {
                 platform.replicaThread,
                 interceptors::fromPeers,
                 meters);
+        platform.inbound = inbound;
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
         var clients = new ClientPort(
                 seat, maxClients, platform.clientLoops, serving, introductions::onConnected, interceptors, meters);

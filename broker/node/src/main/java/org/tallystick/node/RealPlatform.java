@@ -15,6 +15,7 @@ import org.tallystick.cold.ColdStore;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.LatestRoster;
@@ -25,6 +26,7 @@ import org.tallystick.node.assembly.Scrubber;
 import org.tallystick.node.clients.ClientPort;
 import org.tallystick.node.evidence.EvidenceStore;
 import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerLoops;
@@ -54,6 +56,10 @@ final class RealPlatform implements Platform {
     final Transport clientLoops;
     final OutboundPeers outbound;
     final EvidenceStore evidence;
+
+    /** It needs the assembly, so it is set later, but before the replica takes its first turn. */
+    @Nullable
+    InboundPeers inbound;
 
     private final NodeConfig config;
     private final LatestRoster rosters;
@@ -199,6 +205,11 @@ final class RealPlatform implements Platform {
     @Override
     public void setAbsent(long members) {
         outbound.setAbsent(members);
+    }
+
+    @Override
+    public void reject(int member, InvalidProofException problem) {
+        Objects.requireNonNull(inbound).onInvalid(member, problem);
     }
 
     @Override

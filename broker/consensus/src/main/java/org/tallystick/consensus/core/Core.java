@@ -82,7 +82,7 @@ public final class Core {
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
         viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
-        counters = new PeerCounters(seat, epochs, groupCommit);
+        counters = new PeerCounters(seat, epochs, groupCommit, effects);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, counters, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
         follower = seat.ordersGovernance()

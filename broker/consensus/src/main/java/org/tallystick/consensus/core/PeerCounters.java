@@ -3,12 +3,14 @@ package org.tallystick.consensus.core;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement.Progress;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Seat;
 
 /**
@@ -37,9 +39,11 @@ final class PeerCounters {
     private final int group;
     private final Epochs epochs;
     private final GroupCommit groupCommit;
+    private final Effects effects;
     private final List<OfPeer> peers;
 
-    PeerCounters(Seat seat, Epochs epochs, GroupCommit groupCommit) {
+    PeerCounters(Seat seat, Epochs epochs, GroupCommit groupCommit, Effects effects) {
+        this.effects = effects;
         this.group = seat.groupId();
         this.epochs = epochs;
         this.groupCommit = groupCommit;
@@ -128,9 +132,11 @@ final class PeerCounters {
     private boolean isSigned(Signed<Progress> signed) {
         try {
             var verifier = new Verifier(epochs.roster(), new ProofCache(new SignatureCache(1)));
-            return signed.statement()
-                    .suits(verifier.verifyStatement(group, signed.statement(), signed.statementProof()));
+            KeyPeriod key = verifier.verifyStatement(group, signed.statement(), signed.statementProof());
+            InvalidProofException.check(signed.statement().suits(key), "a counter is out of its key's range");
+            return true;
         } catch (InvalidProofException worthless) {
+            effects.rejected(signed.signer(), worthless);
             return false;
         }
     }

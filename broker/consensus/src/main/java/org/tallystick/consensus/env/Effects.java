@@ -14,6 +14,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
@@ -37,6 +38,9 @@ public interface Effects {
 
     /** Bit m is set while member m is silent, and the rest of a quorum goes on without it. It is only a hint for its clients. */
     default void missed(long members) {}
+
+    /** A signature of this member's, which inspection had left unchecked, is bad. It counts as a message that fails inspection does (P9). */
+    default void rejected(int member, InvalidProofException problem) {}
 
     /** Asks this member's node in a group above this one. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0. */
     void askAncestor(int group, int member, ParentQuestion question);

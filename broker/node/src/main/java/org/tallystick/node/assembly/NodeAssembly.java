@@ -45,6 +45,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
@@ -316,6 +317,11 @@ public final class NodeAssembly {
         @Override
         public void absent(long members) {
             platform.setAbsent(members);
+        }
+
+        @Override
+        public void rejected(int member, InvalidProofException problem) {
+            platform.reject(member, problem);
         }
 
         @Override

@@ -91,6 +91,9 @@ public interface Platform {
     /** See {@link Effects#absent}. */
     void setAbsent(long members);
 
+    /** See {@link Effects#rejected}. */
+    void reject(int member, InvalidProofException problem);
+
     /** Asks this member's node in a group above this one for the governance log. The question or its answer may be lost. */
     void askAncestor(int group, int member, ParentQuestion question, ParentAnswers answers);
 

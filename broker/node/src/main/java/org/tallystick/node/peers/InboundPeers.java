@@ -275,7 +275,7 @@ public final class InboundPeers implements Acceptor {
     }
 
     /** A peer that has yet to hear of a change of the roster is no liar. */
-    private void onInvalid(int member, InvalidProofException problem) {
+    public void onInvalid(int member, InvalidProofException problem) {
         if (!problem.isOutdated()) {
             reject(member, problem.getMessage(), null);
         }

@@ -265,6 +265,11 @@ final class SimulatedNode implements Platform, PeerSender {
         absent = members;
     }
 
+    @Override
+    public void reject(int member, InvalidProofException problem) {
+        context.network().machines().get(member).onRejected(problem);
+    }
+
     private boolean isWanted(int member, PeerMessage message) {
         return (absent >> member & 1) == 0 || !message.isPerishable();
     }

@@ -77,6 +77,10 @@ final class TimedLinks implements PeerSender {
         }
     }
 
+    void penalize(int sender) {
+        offences.get(sender).add(rig.world.nowMicros());
+    }
+
     void setAbsent(long members) {
         absent = members;
     }
@@ -224,7 +228,7 @@ final class TimedLinks implements PeerSender {
                     inspectAside(message);
                 }
             } catch (InvalidProofException e) {
-                penalize();
+                penalize(sender);
             }
             node.chargeForSignatures();
         }
@@ -238,7 +242,7 @@ final class TimedLinks implements PeerSender {
                 try {
                     deliver(node.assembly().inspector().inspect(sender, message));
                 } catch (InvalidProofException e) {
-                    penalize();
+                    penalize(sender);
                 }
                 node.chargeForSignatures();
                 processor.handOff(this::resume);
@@ -261,10 +265,6 @@ final class TimedLinks implements PeerSender {
                             input.accept(replica);
                         }
                     };
-        }
-
-        private void penalize() {
-            offences.get(sender).add(rig.world.nowMicros());
         }
 
         private boolean isIgnored() {

@@ -29,6 +29,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.ledger.wire.Standing;
@@ -344,6 +345,11 @@ final class TimedNode implements Platform, NodeObserver {
     @Override
     public void setAbsent(long members) {
         links.setAbsent(members);
+    }
+
+    @Override
+    public void reject(int member, InvalidProofException problem) {
+        links.penalize(member);
     }
 
     @Override
