@@ -13,6 +13,7 @@ import org.tallystick.simulator.world.Milestone;
 /** Adds up the outcomes of many seeds. Progress goes to stderr, and results to stdout. Thread-safe. */
 final class SeedResults {
     private static final int BAR_WIDTH = 40;
+    private static final int MOST_SEEDS_FOR_A_LINE = 100;
 
     private final long planned;
     private final long startNanos = System.nanoTime();
@@ -58,7 +59,7 @@ final class SeedResults {
     }
 
     private void showProgress() {
-        if (isTerminal || done * 10 / planned > (done - 1) * 10 / planned) {
+        if (isTerminal || done % MOST_SEEDS_FOR_A_LINE == 0 || done * 10 / planned > (done - 1) * 10 / planned) {
             int filled = (int) (done * BAR_WIDTH / planned);
             System.err.printf(
                     Locale.ROOT,

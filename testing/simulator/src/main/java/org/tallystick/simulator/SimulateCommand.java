@@ -191,10 +191,6 @@ public final class SimulateCommand implements Callable<Integer> {
         if (isMixed && traces) {
             System.out.println(mix);
         }
-        try {
-            return Simulation.run(seed, mix.groups(), mix.variants(), traces ? System.out::println : null);
-        } catch (RuntimeException e) {
-            throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
-        }
+        return Simulation.run(seed, mix.groups(), mix.variants(), traces ? System.out::println : null);
     }
 }

@@ -94,7 +94,7 @@ public final class Simulation {
                 drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
         groups = exchange.groups();
         founders = exchange.context().founders();
-        world.allowEventsFor(founders.size() * groupCount);
+        world.allowEventsFor(founders.size(), groupCount);
         if (recovers()) {
             exchange.awaitPlacements();
         }
@@ -126,6 +126,8 @@ public final class Simulation {
             simulation.run();
         } catch (InvariantViolation e) {
             violation = e;
+        } catch (RuntimeException e) {
+            violation = new InvariantViolation(Invariant.NO_CRASH, "the simulator itself stopped: " + e, e);
         }
         return new Outcome(
                 seed, simulation.founders.size(), world.nowMicros(), world.fingerprint(), world.coverage(), violation);

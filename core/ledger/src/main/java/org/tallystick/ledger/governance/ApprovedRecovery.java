@@ -1,5 +1,4 @@
 package org.tallystick.ledger.governance;
-import org.tallystick.ledger.crypto.SignatureCache;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
@@ -12,6 +11,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -47,7 +47,8 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
 
         private boolean isBy(VerifyingKey authority, RecoveryPlan plan, Roster roster) {
             return plan.reporter(member).isPresent()
-                    && CHECKED.verifies(authority, SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
+                    && CHECKED.verifies(
+                            authority, SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
         }
 
         public static Approval read(ByteReader in) {

@@ -1,5 +1,4 @@
 package org.tallystick.ledger.governance;
-import org.tallystick.ledger.crypto.SignatureCache;
 
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
@@ -8,6 +7,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Member;
@@ -34,7 +34,8 @@ public record MotionVote(Digest motion, int member, boolean approves, Signature 
 
     boolean isSignedByOneOf(List<Member> members, Digest exchange) {
         return member < members.size()
-                && CHECKED.verifies(members.get(member).authority(), message(exchange, motion, member, approves), signature);
+                && CHECKED.verifies(
+                        members.get(member).authority(), message(exchange, motion, member, approves), signature);
     }
 
     private static byte[] message(Digest exchange, Digest motion, int member, boolean approves) {

@@ -1,12 +1,10 @@
 package org.tallystick.faults.lies;
-import java.util.stream.Stream;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
@@ -64,7 +63,9 @@ final class ExtremeValues {
     private static final ClassValue<Constructor<?>> CONSTRUCTORS = new ClassValue<>() {
         @Override
         protected Constructor<?> computeValue(Class<?> type) {
-            Class<?>[] types = Stream.of(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new);
+            Class<?>[] types = Stream.of(type.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new);
             return (Constructor<?>) reflect(() -> type.getConstructor(types));
         }
     };
@@ -240,7 +241,8 @@ final class ExtremeValues {
                     other -> {
                         @Nullable Object[] changed = values.clone();
                         changed[index] = other;
-                        return replace.apply(reflect(() -> CONSTRUCTORS.get(record.getClass()).newInstance(changed)));
+                        return replace.apply(reflect(
+                                () -> CONSTRUCTORS.get(record.getClass()).newInstance(changed)));
                     },
                     fields);
         }

@@ -1,10 +1,6 @@
 package org.tallystick.simulator.machine;
-import java.util.IdentityHashMap;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import java.util.IdentityHashMap;
 
 /** What one machine has sent to other nodes, and been sent by apps, over all its restarts. */
 public final class NetworkCosts {

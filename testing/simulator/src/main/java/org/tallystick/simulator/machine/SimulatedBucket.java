@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.cold.objects.ObjectStore;
@@ -34,7 +35,8 @@ public final class SimulatedBucket implements ObjectStore {
     /** What it would hold if it had never failed. */
     private final TreeMap<String, byte[]> unspoilt = new TreeMap<>();
 
-    private TreeMap<String, byte[]> objects = new TreeMap<>();
+    private final TreeMap<String, byte[]> objects = new TreeMap<>();
+    private long sizeBytes;
     private State state = State.SOUND;
     private boolean hasBeenDown;
     private boolean hasSpoilt;
@@ -62,7 +64,7 @@ public final class SimulatedBucket implements ObjectStore {
     }
 
     long sizeBytes() {
-        return objects.values().stream().mapToLong(bytes -> bytes.length).sum();
+        return sizeBytes;
     }
 
     boolean hasSpoilt() {
@@ -72,7 +74,11 @@ public final class SimulatedBucket implements ObjectStore {
     /** Returns what takes it back to this moment. */
     public Runnable backUp() {
         var copy = new TreeMap<>(objects);
-        return () -> objects = new TreeMap<>(copy);
+        return () -> {
+            objects.clear();
+            sizeBytes = 0;
+            copy.forEach(this::keep);
+        };
     }
 
     /** Returns what undoes the rot in all that a backup of this moment relies on. What the node has deleted stays deleted. */
@@ -80,13 +86,13 @@ public final class SimulatedBucket implements ObjectStore {
         Set<String> present = Set.copyOf(unspoilt.keySet());
         return () -> unspoilt.forEach((key, bytes) -> {
             if (present.contains(key) || key.contains("/starts/")) {
-                objects.put(key, bytes);
+                keep(key, bytes);
             }
         });
     }
 
     void mend() {
-        objects.putAll(unspoilt);
+        unspoilt.forEach(this::keep);
     }
 
     /** Loses, cuts or alters about this share of its objects. */
@@ -95,11 +101,11 @@ public final class SimulatedBucket implements ObjectStore {
     }
 
     private void spoil(String key) {
-        byte[] bytes = Objects.requireNonNull(objects.remove(key)).clone();
+        byte[] bytes = Objects.requireNonNull(drop(key)).clone();
         if (bytes.length > 0 && world.dice().chance(0.6)) {
             int at = world.dice().nextInt(bytes.length);
             bytes[at] ^= (byte) (1 << world.dice().nextInt(Byte.SIZE));
-            objects.put(key, world.dice().chance(0.8) ? bytes : Arrays.copyOf(bytes, at));
+            keep(key, world.dice().chance(0.8) ? bytes : Arrays.copyOf(bytes, at));
         }
     }
 
@@ -114,7 +120,7 @@ public final class SimulatedBucket implements ObjectStore {
     @Override
     public void put(String key, byte[] bytes) throws IOException {
         refuseIf(state == State.DOWN || state == State.FULL);
-        objects.put(key, bytes);
+        keep(key, bytes);
         unspoilt.put(key, bytes);
         if (state == State.SPOILING) {
             hasSpoilt = true;
@@ -142,9 +148,21 @@ public final class SimulatedBucket implements ObjectStore {
     @Override
     public void delete(String key) throws IOException {
         refuseIf(state == State.DOWN);
-        objects.remove(key);
+        drop(key);
         unspoilt.remove(key);
         world.coverage().count(Milestone.COLD_SEGMENT_EXPIRED);
+    }
+
+    private void keep(String key, byte[] bytes) {
+        drop(key);
+        objects.put(key, bytes);
+        sizeBytes += bytes.length;
+    }
+
+    private byte @Nullable [] drop(String key) {
+        byte[] bytes = objects.remove(key);
+        sizeBytes -= bytes == null ? 0 : bytes.length;
+        return bytes;
     }
 
     private void refuseIf(boolean refuses) throws IOException {

@@ -2,6 +2,7 @@ package org.tallystick.simulator.machine;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ final class SimulatedFile {
     private static final int SECTOR = Disk.SECTOR_BYTES;
     private static final byte[] ZEROS = new byte[SECTOR];
 
-    private final Map<Integer, byte[]> syncedSectors = new TreeMap<>();
+    private Map<Integer, byte[]> syncedSectors = new HashMap<>();
     private byte[][] sectors = new byte[0][];
     private int size;
     private int syncedSize;
@@ -74,7 +75,7 @@ final class SimulatedFile {
     }
 
     void sync() {
-        syncedSectors.clear();
+        syncedSectors = new HashMap<>();
         syncedSize = size;
     }
 
@@ -82,7 +83,7 @@ final class SimulatedFile {
     boolean losePower(Dice dice) {
         double survival = dice.oneOf(List.of(0.0, 0.5, 0.9, 1.0));
         boolean isTorn = false;
-        for (Map.Entry<Integer, byte[]> sector : syncedSectors.entrySet()) {
+        for (Map.Entry<Integer, byte[]> sector : new TreeMap<>(syncedSectors).entrySet()) {
             if (!dice.chance(survival)) {
                 sectors[sector.getKey()] = dice.chance(0.2) ? dice.bytes(SECTOR) : sector.getValue();
                 isTorn = true;

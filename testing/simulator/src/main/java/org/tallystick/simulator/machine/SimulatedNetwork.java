@@ -11,7 +11,6 @@ import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Heartbeat;
-import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.codec.ByteReader;
@@ -100,7 +99,7 @@ public final class SimulatedNetwork {
     /** Makes one direction of a link so much longer, and so narrow. Each lane is a connection of its own, and has that width. */
     public void shapeLink(SimulatedMachine from, SimulatedMachine to, long micros, long bytesPerSecond) {
         from.costs().linkTo(to).shape(micros, bytesPerSecond);
- hasShapedLinks = true;
+        hasShapedLinks = true;
     }
 
     public boolean hasShapedLinks() {

@@ -1,12 +1,10 @@
 package org.tallystick.simulator.world;
-import java.util.stream.Stream;
-import java.util.HashMap;
 
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** How often each fault, lie and milestone took place. It shows that a run did not pass by doing nothing. */
 public final class Coverage {

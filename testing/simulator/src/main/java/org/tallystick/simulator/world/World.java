@@ -17,10 +17,11 @@ public final class World {
     /** The true date at time zero: the start of 2027. */
     private static final long EPOCH_MILLIS = 1_798_761_600_000L;
 
-    /** More than a healthy run of up to {@link #MOST_NODES} needs. */
+    /** More than any story needs in all. */
     private static final long MAX_EVENTS = 5_000_000;
 
-    private static final int MOST_NODES = 20;
+    /** Twice what the busiest healthy seeds need in their busiest minute. See journal/bugs/bug-new-sim-16.md. */
+    private static final long MAX_EVENTS_A_MINUTE_FOR_EACH_LINK = 25_000;
 
     private record Event(long atMicros, long number, Runnable action) implements Comparable<Event> {
         @Override
@@ -36,6 +37,9 @@ public final class World {
     private final Dice dice;
     private final @Nullable Consumer<String> trace;
     private long maxEvents = MAX_EVENTS;
+    private long budgetPeriodMicros = Long.MAX_VALUE;
+    private long budgetPeriod;
+    private long scheduledBeforePeriod;
     private long nowMicros;
     private long scheduled;
     private long fingerprint;
@@ -46,9 +50,10 @@ public final class World {
         this.trace = trace;
     }
 
-    /** A larger exchange gets as many events for each node as one of {@link #MOST_NODES}, since each sends its own heartbeats. */
-    public void allowEventsFor(int nodes) {
-        maxEvents = MAX_EVENTS / MOST_NODES * Math.max(nodes, MOST_NODES);
+    /** A random run may last seconds or many minutes, and its heartbeats and lies never end. So it has a budget for each minute. */
+    public void allowEventsFor(int members, int groups) {
+        maxEvents = MAX_EVENTS_A_MINUTE_FOR_EACH_LINK * members * members * groups;
+        budgetPeriodMicros = 60 * SECOND;
     }
 
     /** For a run that carries real traffic, and ends at a set time. */
@@ -73,7 +78,11 @@ public final class World {
     }
 
     public void after(long delayMicros, Runnable action) {
-        if (scheduled == maxEvents) {
+        if (nowMicros / budgetPeriodMicros != budgetPeriod) {
+            budgetPeriod = nowMicros / budgetPeriodMicros;
+            scheduledBeforePeriod = scheduled;
+        }
+        if (scheduled - scheduledBeforePeriod == maxEvents) {
             throw new IllegalStateException("The run has got out of hand at " + nowMicros / SECOND + " s");
         }
         events.add(new Event(nowMicros + Math.max(0, delayMicros), scheduled++, action));
