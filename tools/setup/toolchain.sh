@@ -21,6 +21,11 @@ prefer_utf8() {
 # For a command that ends within seconds, before the compilers and native Ed25519 would pay off. See journal/a-fast-start.md.
 brief_options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=4 -Dtallystick.portableSignatures=200)
 
+# For simulated runs, which touch so much code that compiling it is half of their first minutes. Only Linux knows the
+# option for huge pages. See journal/cheaper-seeds.md.
+simulator_options=(-XX:+UseParallelGC -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9
+    -XX:+UseCompactObjectHeaders -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages -Xlog:pagesize=off)
+
 # A node's options start it with 1,344 MiB of heap, and Java refuses a smaller -Xmx beside that. This adds to $options.
 fit_small_heap() {
     local small='-Xmx(1[gG]|1?[0-9]{1,3}[mM])( |$)'
