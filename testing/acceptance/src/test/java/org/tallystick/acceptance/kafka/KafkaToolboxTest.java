@@ -25,6 +25,7 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Topic;
@@ -170,7 +172,7 @@ class KafkaToolboxTest {
             assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get)
                     .hasCauseInstanceOf(SecurityDisabledException.class);
             assertThatThrownBy(admin.deleteTopics(List.of("old")).all()::get)
-                    .hasMessageContaining("tally propose delete-topic old");
+                    .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
 
             var broker = new ConfigResource(
                     ConfigResource.Type.BROKER,
@@ -179,6 +181,38 @@ class KafkaToolboxTest {
                     .map(settings -> settings.get("auto.create.topics.enable").value())
                     .containsExactly("false");
         }
+    }
+
+    @Test
+    void deletingATopicOpensOneProposalAndOnlyAQuorumCarriesItOut() throws Exception {
+        String topic = rig.topic(1);
+        rig.produce(topic, 0, 1);
+        try (Admin admin = Admin.create(rig.settings())) {
+            for (int tries = 0; tries < 2; tries++) {
+                assertThatThrownBy(admin.deleteTopics(List.of(topic)).all()::get)
+                        .hasCauseInstanceOf(PolicyViolationException.class)
+                        .hasMessageContainingAll(
+                                "Proposal 1 to delete " + topic + " is open", "tally proposal approve 1");
+            }
+        }
+        assertThat(rig.tally("proposal show 1 --profile " + rig.profile)
+                        .finish()
+                        .succeeded()
+                        .out())
+                .contains("Proposal 1 by customs/kafka-app: open", "(deleted)", "and has 0");
+        Digest motion = rig.client
+                .governance()
+                .readProven(
+                        catalog -> catalog.decisions().all().getFirst().motion().digest())
+                .join();
+        for (int member = 0; member < 5; member++) {
+            assertThat(rig.log(topic)).hasSize(1);
+            rig.client
+                    .governance()
+                    .vote(rig.exchange.authority(member), motion, true)
+                    .join();
+        }
+        assertThat(rig.client.listTopics().join().topics()).map(Topic::name).doesNotContain(topic);
     }
 
     @Test
