@@ -55,4 +55,4 @@ patience was rewritten, among other changes, the same test passed twice there, i
   fault by the clocks' error.
 - A history shows that an acknowledged message was not lost, not that five disks held it. The tests get at that by
   slowing three disks, and by wiping two in a power cut.
-- The verifier of receipts knows one roster, so it will need more once rosters can change.
+- The verifier of receipts knew one roster, and refused all 4,880 receipts of the [first benchmark run with a change of keys](waves-on-separate-machines.md). It now follows the changes that a receipt carries. It still refuses small and anchored receipts.

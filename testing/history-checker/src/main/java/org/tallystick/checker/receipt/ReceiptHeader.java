@@ -47,6 +47,7 @@ record ReceiptHeader(
                 && partition == previous.partition
                 && height == previous.height + 1
                 && firstOffset == previous.firstOffset + previous.recordCount
+                && epoch >= previous.epoch
                 && timeMillis >= previous.timeMillis
                 && governanceHeight >= previous.governanceHeight;
     }

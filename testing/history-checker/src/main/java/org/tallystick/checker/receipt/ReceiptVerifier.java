@@ -7,14 +7,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.tallystick.checker.history.Fingerprint;
 import org.tallystick.checker.history.ObservedMessage;
 
-/** Checks a receipt against a roster, from the record up to the attestations. Thread-safe. */
+/**
+ * Checks a receipt against the founding roster, from the record up to the attestations. It takes receipts as publishers get them,
+ * with the roster's changes and without anchors. Thread-safe.
+ */
 public final class ReceiptVerifier {
     /** What a valid receipt proves, in the terms of a history. */
     public record Proven(
@@ -49,24 +52,23 @@ public final class ReceiptVerifier {
     /** Two snapshots and a retention. */
     private static final int CHECKPOINT_BYTES_BEFORE_PLACEMENTS = 304;
 
-    private static final int ATTEST = 2;
-    private static final int MAX_HEADERS = 256;
-    private static final int MAX_BUNDLE_LEAVES = 1_024;
-    private static final int MAX_STATEMENTS = 4_096;
-
-    private final RosterKeys roster;
+    private final RosterKeys founding;
     private final SignatureChecker signatureChecker = new SignatureChecker();
 
     public ReceiptVerifier(Path rosterFile) throws IOException {
-        this.roster = RosterKeys.read(rosterFile);
+        this.founding = RosterKeys.read(rosterFile);
     }
 
     public Proven verify(byte[] receipt) throws InvalidReceiptException {
         var in = new WireInput(receipt);
         require(Arrays.equals(in.raw(FIRST_LINE.length), FIRST_LINE), "its first line is wrong");
-        require(in.u32() == 0, "it is from another epoch");
-        Map<Integer, List<byte[]>> added = in.bool() ? readCharter(in) : Map.of();
-        PlacedRun run = readPlacementProof(in);
+        RosterKeys roster = founding;
+        for (int changes = in.u32(); changes > 0; changes--) {
+            roster = roster.after(ProvenChange.read(in, roster, signatureChecker));
+        }
+        var certificates = new CertificateChecker(roster, signatureChecker);
+        Map<Integer, List<byte[]>> added = in.bool() ? readCharter(in, roster) : Map.of();
+        PlacedRun run = readPlacementProof(in, certificates);
         byte[] record = in.raw(in.u32());
         TreePath inSlice = TreePath.read(in);
 
@@ -92,14 +94,16 @@ public final class ReceiptVerifier {
         checkAuthorship(in, appKey, in.since(sliceStart));
         byte[] credential =
                 WireOutput.signedFor("credential", roster.exchange()).raw(appId).bytes();
-        require(
-                signatureChecker.verify(roster.authorities().get(member), credential, in.signature()),
-                "the publisher's credential is not from its member");
+        byte[] issued = in.signature();
         byte[] sliceDigest = WireOutput.hash(3, in.since(sliceStart));
 
         int recordsBefore = in.u32();
         TreePath inBatch = TreePath.read(in);
-        ReceiptHeader header = readCertifiedHeader(in, added);
+        ReceiptHeader header = certificates.readCertifiedHeader(in, added);
+        require(
+                roster.issuers(member, header.epoch()).stream()
+                        .anyMatch(key -> signatureChecker.verify(key, credential, issued)),
+                "the publisher's credential is not from its member");
         byte[] slicesRoot = inBatch.rootAbove(
                 new WireOutput().u32(recordsBefore).raw(sliceDigest).bytes());
         require(
@@ -115,7 +119,7 @@ public final class ReceiptVerifier {
         return new Proven(
                 run.topic(),
                 run.indexOf(partition, header.group()),
-                roster.names().get(member),
+                roster.holder(member, header.epoch()).name(),
                 Fingerprint.of(publisherId),
                 idExpires,
                 app,
@@ -127,13 +131,14 @@ public final class ReceiptVerifier {
 
     private void checkAuthorship(WireInput in, byte[] appKey, byte[] sliceHeader) throws InvalidReceiptException {
         TreePath inRequest = TreePath.read(in);
-        WireOutput signed = WireOutput.signedFor("request", roster.exchange())
+        WireOutput signed = WireOutput.signedFor("request", founding.exchange())
                 .u16(inRequest.size())
                 .raw(inRequest.rootAbove(sliceHeader));
         require(signatureChecker.verify(appKey, signed.bytes(), in.signature()), "the publisher's signature is wrong");
     }
 
-    private PlacedRun readPlacementProof(WireInput in) throws InvalidReceiptException {
+    private static PlacedRun readPlacementProof(WireInput in, CertificateChecker certificates)
+            throws InvalidReceiptException {
         int start = in.position();
         PlacedRun run = PlacedRun.read(in);
         byte[] placement = in.since(start);
@@ -148,7 +153,7 @@ public final class ReceiptVerifier {
         in.raw(in.u32()); // and which others are
         require(in.u32() == 0, "the checkpoint remembers ended rows, as none of the governance log does");
         byte[] checkpointHash = WireOutput.hash(8, in.since(checkpointStart));
-        ReceiptHeader header = readCertifiedHeader(in, Map.of());
+        ReceiptHeader header = certificates.readCertifiedHeader(in, Map.of());
         require(
                 header.sliceCount() == 0 && Arrays.equals(header.slicesRoot(), checkpointHash),
                 "the checkpoint is not in its batch");
@@ -157,95 +162,27 @@ public final class ReceiptVerifier {
     }
 
     /** Returns the added group's signing keys, under its number. */
-    private Map<Integer, List<byte[]>> readCharter(WireInput in) throws InvalidReceiptException {
+    private Map<Integer, List<byte[]>> readCharter(WireInput in, RosterKeys roster) throws InvalidReceiptException {
         int start = in.position();
         int group = in.u16();
         require(group >= roster.groups().size(), "the charter is for a founding group");
         require(in.u32() == roster.members(), "the charter lacks a node for each member");
         var keys = new ArrayList<byte[]>();
         while (keys.size() < roster.members()) {
-            keys.add(in.hash());
-            in.hash(); // its agreement key
-            in.raw(in.u16() + 2); // its host and port for peers
-            in.raw(in.u16() + 2); // and for clients
+            keys.add(in.signingKeyOfNode());
         }
         byte[] signed = WireOutput.signedFor("charter", roster.exchange())
                 .raw(in.since(start))
                 .bytes();
         require(in.u32() == roster.members(), "the charter lacks a signature for each member");
-        for (byte[] authority : roster.authorities()) {
-            require(signatureChecker.verify(authority, signed, in.signature()), "a signature of the charter is wrong");
+        var signatures = new ArrayList<byte[]>();
+        while (signatures.size() < roster.members()) {
+            signatures.add(in.signature());
         }
+        IntPredicate isSignedIn = epoch -> IntStream.range(0, roster.members())
+                .allMatch(member -> signatureChecker.verify(
+                        roster.holder(member, epoch).authority(), signed, signatures.get(member)));
+        require(IntStream.rangeClosed(0, roster.epoch()).anyMatch(isSignedIn), "a signature of the charter is wrong");
         return Map.of(group, keys);
-    }
-
-    private ReceiptHeader readCertifiedHeader(WireInput in, Map<Integer, List<byte[]>> added)
-            throws InvalidReceiptException {
-        int count = in.u32();
-        require(count >= 1 && count <= MAX_HEADERS, "it has no header, or too many");
-        ReceiptHeader first = ReceiptHeader.read(in);
-        ReceiptHeader last = first;
-        for (int i = 1; i < count; i++) {
-            ReceiptHeader next = ReceiptHeader.read(in);
-            require(next.follows(last) && next.group() == last.group(), "a header does not follow the one before");
-            last = next;
-        }
-        int group = last.group();
-        List<byte[]> keys = added.isEmpty() && group < roster.groups().size()
-                ? roster.groups().get(group)
-                : added.getOrDefault(group, List.of());
-        checkCertificate(in, last, keys);
-        return first;
-    }
-
-    private void checkCertificate(WireInput in, ReceiptHeader header, List<byte[]> keys)
-            throws InvalidReceiptException {
-        require(in.u8() == ATTEST, "the votes are not attestations");
-        int leafStart = in.position();
-        int partition = in.u32();
-        in.u64(); // the view
-        long height = in.u64();
-        require(
-                Arrays.equals(in.hash(), header.hash()) && partition == header.partition() && height == header.height(),
-                "the certificate is for another batch");
-        byte[] leaf = in.since(leafStart);
-        require(header.epoch() == roster.epoch() && !keys.isEmpty(), "the batch is of another epoch or group");
-
-        TreePath inBundle = TreePath.read(in);
-        require(inBundle.size() <= MAX_BUNDLE_LEAVES, "the bundle is too large");
-        byte[] bundleRoot = inBundle.rootAbove(
-                new WireOutput().u16(inBundle.index()).raw(leaf).bytes());
-        var signers = new HashSet<Integer>();
-        for (int entries = in.u32(); entries > 0; entries--) {
-            byte[] leftOut = in.raw(in.u8());
-            require(leftOut.length == 0 || leftOut[leftOut.length - 1] != 0, "a leaf set ends in a zero byte");
-            require(!BitSet.valueOf(leftOut).get(inBundle.index()), "a vote leaves this batch out");
-            WireOutput vote = new WireOutput()
-                    .u8(ATTEST)
-                    .raw(bundleRoot)
-                    .u16(inBundle.size())
-                    .u8(leftOut.length)
-                    .raw(leftOut);
-            require(signers.add(checkEndorsement(in, header, keys, vote.bytes())), "a member is counted twice");
-        }
-        require(signers.size() >= roster.quorum(), "too few members attested");
-    }
-
-    private int checkEndorsement(WireInput in, ReceiptHeader header, List<byte[]> keys, byte[] vote)
-            throws InvalidReceiptException {
-        int signer = in.u8();
-        require(signer < roster.members(), "a signer is not in the roster");
-        TreePath inEnvelope = TreePath.read(in);
-        require(inEnvelope.size() <= MAX_STATEMENTS, "an envelope is too large");
-        WireOutput signed = WireOutput.signedFor("envelope", roster.exchange())
-                .u32(header.epoch())
-                .u16(header.group())
-                .u8(signer)
-                .u16(inEnvelope.size())
-                .raw(inEnvelope.rootAbove(vote));
-        require(
-                signatureChecker.verify(keys.get(signer), signed.bytes(), in.signature()),
-                "a member's signature is wrong");
-        return signer;
     }
 }

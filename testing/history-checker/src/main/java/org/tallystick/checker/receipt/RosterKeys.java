@@ -8,9 +8,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** What a verifier takes from a roster file: the members' names and authority keys, and each group's signing keys, by member. */
-record RosterKeys(byte[] exchange, int epoch, List<String> names, List<byte[]> authorities, List<List<byte[]>> groups) {
+/**
+ * Who held each seat with which keys, from the founding through some changes.
+ *
+ * @param groups each founding group's first signing keys, by member
+ * @param changes the one at index i ended epoch i
+ */
+record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> groups, List<ProvenChange> changes) {
+    record Holder(String name, byte[] authority) {}
+
+    record NodeKey(byte[] key, int fromEpoch, int throughEpoch) {
+        boolean isRetired() {
+            return throughEpoch < Integer.MAX_VALUE;
+        }
+    }
+
+    /** Takes only the founding from the file, so that each receipt must prove the changes by itself. */
     static RosterKeys read(Path file) throws IOException {
         JsonNode roster = new ObjectMapper().readTree(file.toFile());
         var founding = new WireOutput().text(roster.required("name").asText());
@@ -32,26 +47,84 @@ record RosterKeys(byte[] exchange, int epoch, List<String> names, List<byte[]> a
             founding.u32(roster.get("diskGib").asInt());
         }
         byte[] exchange = hex(roster, "exchange");
-        int epoch = roster.required("epoch").asInt();
-        if (epoch == 0 && !Arrays.equals(exchange, WireOutput.hash(5, founding.bytes()))) {
+        if (!Arrays.equals(exchange, WireOutput.hash(5, founding.bytes()))) {
             throw new IOException(file + " names an exchange that is not the hash of its members and keys.");
         }
+        List<Holder> founders = members.valueStream()
+                .map(member -> new Holder(member.required("name").asText(), hex(member, "authorityKey")))
+                .toList();
+        return new RosterKeys(exchange, founders, groups, List.of());
+    }
+
+    RosterKeys after(ProvenChange change) {
         return new RosterKeys(
                 exchange,
-                epoch,
-                members.valueStream()
-                        .map(member -> member.required("name").asText())
-                        .toList(),
-                members.valueStream().map(member -> hex(member, "authorityKey")).toList(),
-                groups);
+                founders,
+                groups,
+                Stream.concat(changes.stream(), Stream.of(change)).toList());
+    }
+
+    int epoch() {
+        return changes.size();
     }
 
     int members() {
-        return authorities.size();
+        return founders.size();
+    }
+
+    int maxFaulty() {
+        return (members() - 1) / 3;
     }
 
     int quorum() {
-        return (members() + (members() - 1) / 3) / 2 + 1;
+        return (members() + maxFaulty()) / 2 + 1;
+    }
+
+    /** A batch is of the last epoch that had begun at its governance height, unless a recovery may have lost that height. */
+    boolean allowsEpochOf(ReceiptHeader header) {
+        long begun = changes.stream()
+                .filter(change -> change.height() <= header.governanceHeight())
+                .count();
+        return header.epoch() == begun
+                || (header.epoch() < begun && changes.get(header.epoch()).followsARecovery());
+    }
+
+    Holder holder(int member, int epoch) {
+        List<ProvenChange> own = changesOf(member, epoch);
+        return own.isEmpty() ? founders.get(member) : own.getLast().holder();
+    }
+
+    /** The authority keys whose credentials count for this seat. */
+    List<byte[]> issuers(int member, int epoch) {
+        var issuers = new ArrayList<>(List.of(founders.get(member).authority()));
+        for (ProvenChange change : changesOf(member, epoch)) {
+            if (!change.keepsCredentials()) {
+                issuers.clear();
+            }
+            issuers.add(change.holder().authority());
+        }
+        return issuers;
+    }
+
+    /** Every signing key that a node has had, oldest first. */
+    List<NodeKey> nodeKeys(int group, int member, byte[] firstKey) {
+        var keys = new ArrayList<>(List.of(new NodeKey(firstKey, 0, Integer.MAX_VALUE)));
+        for (ProvenChange change : changesOf(member, epoch())) {
+            byte[] next = change.nodeKeys().get(group);
+            if (next != null && !Arrays.equals(next, keys.getLast().key())) {
+                NodeKey retired = keys.removeLast();
+                keys.add(new NodeKey(retired.key(), retired.fromEpoch(), change.epoch() - 1));
+                keys.add(new NodeKey(next, change.epoch(), Integer.MAX_VALUE));
+            }
+        }
+        return keys;
+    }
+
+    private List<ProvenChange> changesOf(int member, int throughEpoch) {
+        return changes.stream()
+                .limit(throughEpoch)
+                .filter(change -> change.member() == member)
+                .toList();
     }
 
     private static byte[] hex(JsonNode parent, String field) {

@@ -64,6 +64,15 @@ final class WireInput {
         return raw(64);
     }
 
+    /** Reads a node's keys and addresses. */
+    byte[] signingKeyOfNode() throws InvalidReceiptException {
+        byte[] key = hash();
+        hash(); // its agreement key
+        raw(u16() + 2); // its host and port for peers
+        raw(u16() + 2); // and for clients
+        return key;
+    }
+
     private long number(int length, int bits) throws InvalidReceiptException {
         long value = 0;
         for (byte next : raw(length)) {
