@@ -17,6 +17,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.DeletionRequest;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.MemberKey;
@@ -81,6 +82,14 @@ public final class Governance {
         return read(Catalog::roster)
                 .thenCompose(roster -> submit(MotionVote.sign(
                         roster.value().exchange(), authority, motion, memberOf(authority, roster.value()), approves)));
+    }
+
+    /**
+     * Opens a proposal to delete one of this member's topics, unless one that an app has asked for is open. Any app may that may create
+     * topics. It is no vote: the proposal passes only with a quorum that includes this member.
+     */
+    public CompletableFuture<Decision> requestDeletion(String topic) {
+        return client.call(() -> driver.engine.admin().request(new DeletionRequest(topic)));
     }
 
     /** For a proposal that was signed elsewhere. */

@@ -11,6 +11,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
+import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
@@ -67,7 +68,10 @@ final class TopicSettings {
 
     private final Map<String, String> values = new HashMap<>();
 
-    TopicSettings(Iterable<CreatableTopicConfig> asked) {
+    private final TimestampLead lead;
+
+    TopicSettings(Iterable<CreatableTopicConfig> asked, TimestampLead lead) {
+        this.lead = lead;
         for (CreatableTopicConfig setting : asked) {
             require(setting.value() != null, setting.name() + " has no value.");
             values.put(setting.name(), setting.value().strip());
@@ -101,14 +105,26 @@ final class TopicSettings {
                         limit(name, 0) == Retention.UNLIMITED,
                         name
                                 + " cannot be honoured, because nothing is taken out of the middle of a certified log. Leave it out.");
-            case TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,
-                    TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG,
-                    "message.timestamp.difference.max.ms" ->
-                require(
-                        limit(name, 0) == Retention.UNLIMITED,
-                        name + " cannot be honoured, because no record is refused for its timestamp. Leave it out.");
+            case TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG -> requireNoLimitOnAge(name);
+            case TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG -> requireGatewaysLead(name);
+            case "message.timestamp.difference.max.ms" -> {
+                requireNoLimitOnAge(name);
+                requireGatewaysLead(name);
+            }
             default -> require(OF_KAFKAS_STORAGE.contains(name), "Unknown or unsupported topic setting: " + name + ".");
         }
+    }
+
+    private void requireNoLimitOnAge(String name) {
+        require(
+                limit(name, 0) == Retention.UNLIMITED,
+                name + " cannot be honoured, because no record is refused as too old. Leave it out.");
+    }
+
+    private void requireGatewaysLead(String name) {
+        require(
+                limit(name, 0) == lead.millis(),
+                name + " cannot differ from the gateway's --timestamp-lead, which holds for all topics. Leave it out.");
     }
 
     /** The two lists count where the settings name none. */
@@ -200,6 +216,9 @@ final class TopicSettings {
                 Map.entry("auto.create.topics.enable", Boolean.toString(policy.partitionsOnFirstUse() > 0)),
                 Map.entry("delete.topic.enable", "false"),
                 Map.entry("log.cleanup.policy", DELETE),
+                Map.entry(
+                        "log.message.timestamp.after.max.ms",
+                        Long.toString(policy.timestampLead().millis())),
                 Map.entry("log.message.timestamp.type", CREATE_TIME),
                 Map.entry("log.retention.bytes", limitText(Retention.DEFAULT.bytes())),
                 Map.entry("log.retention.ms", limitText(Retention.DEFAULT.millis())),

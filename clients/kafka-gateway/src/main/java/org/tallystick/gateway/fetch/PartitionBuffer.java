@@ -11,6 +11,7 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.gateway.wire.QuorumContact;
+import org.tallystick.gateway.wire.TimestampLead;
 
 /** The verified messages of one partition that lie ahead of a Kafka consumer. Its connection's thread owns it. */
 final class PartitionBuffer {
@@ -23,6 +24,7 @@ final class PartitionBuffer {
     /** Kept until a later offset is asked for, so that a fetch can be repeated. */
     private final Deque<Message> messages = new ArrayDeque<>();
 
+    private final TimestampLead lead;
     private Feed feed;
 
     /** The last moment at which an earlier feed was paused. */
@@ -59,7 +61,8 @@ final class PartitionBuffer {
 
     boolean isAskingForSpan;
 
-    PartitionBuffer(long offset, Feed feed) {
+    PartitionBuffer(long offset, Feed feed, TimestampLead lead) {
+        this.lead = lead;
         this.firstOffset = offset;
         this.feed = feed;
         this.pausedBeforeAtNanos = spanAtNanos;
@@ -174,7 +177,7 @@ final class PartitionBuffer {
             return FetchHandler.failed(partition, error);
         }
         LogSpan known = Objects.requireNonNull(span);
-        var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne);
+        var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne, lead);
         long servedUpTo = firstOffset;
         for (Message message : messages) {
             if (!batch.add(message)) {
