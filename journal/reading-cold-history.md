@@ -27,7 +27,8 @@ It is then the folder of a node that has jumped, which a recovery has always had
 
 - For 2, each node keeps the governance log in its store as far as the last change, and does so before it stores a trim point of that epoch. `report` takes only what the hashes link to the change in the operator's roster.
   To let the old roster accept a start without its proof would let a liar skip messages. To hold deletions back after a change would keep expired data, and only move the window.
-- For 3, a running node takes a peer's trim point in place of a repair. Its own sealed trim point must show that it has deleted what it lacks. Otherwise a liar with a lost checkpoint could turn one unreadable block into the loss of all around it.
+- For 3, a running node takes a peer's trim point in place of a repair. It goes no further than its own sealed trim point.
+  The first version only asked that there be one, so a liar with a later lost checkpoint could have had it drop batches that it still held. A review found that.
 - For 6, an anchor is the log's own latest checkpoint, and no longer the proof of its trim point. That also closes part of what [NEW-CORE-16](bugs/bug-new-core-16.md) had left.
 - For 8, a node deletes nothing while it knows its head to be lost, and no segment of a recovery that it has not heard of.
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.MoverLane.Mover;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
@@ -70,27 +72,36 @@ public final class ColdHistory implements AutoCloseable {
     }
 
     /**
-     * True if the log should begin at this verified trim point of a peer's, which it has sent in place of a repair. That is for a restored
-     * folder that took no part in a recovery: the checkpoint which it would have caught up with is lost, and nobody has what it lacks.
-     * Only a later trim point under its own seal allows it, or a liar could turn one rotten block into the loss of all around it.
+     * Where the log should begin, now that a peer has sent this verified trim point in place of a repair. That is for a restored folder
+     * that took no part in a recovery: the checkpoint which it would have caught up with is lost, and nobody has what it lacks. It never
+     * goes beyond the trim point under its own seal, or a liar with a lost checkpoint could have it drop what it still holds.
      */
-    public boolean shouldBeginAt(LogStart start) {
-        int partition = start.trim().partition();
+    public Optional<LogStart> startGiven(LogStart peers) {
+        int partition = peers.trim().partition();
         Store store = parts.store();
-        try {
-            if (store.localLog().branch(partition).enacted().number() == 0
-                    || start.snapshot().height() <= store.startHeight(partition)
-                    || store.read(partition, start.snapshot().height(), 1)
-                            .filter(own -> start.isFollowedBy(own.first()))
-                            .isEmpty()) {
-                return false;
-            }
-            List<String> later = parts.bucket().startsAfter(partition, StartName.ofOwn(store, partition));
-            return !later.isEmpty()
-                    && parts.bucket().start(partition, later.getLast()).isPresent();
-        } catch (IOException | DamagedHistoryException askedAgainLater) {
-            return false;
+        if (store.localLog().branch(partition).enacted().number() == 0
+                || peers.snapshot().height() <= store.startHeight(partition)) {
+            return Optional.empty();
         }
+        try {
+            List<String> later = parts.bucket().startsAfter(partition, StartName.ofOwn(store, partition));
+            return (later.isEmpty()
+                            ? Optional.<SuppliedRange>empty()
+                            : parts.bucket().start(partition, later.getLast()))
+                    .map(SuppliedRange::start)
+                    .map(own -> own.snapshot().height() < peers.snapshot().height() ? own : peers)
+                    // The members may have gone back to an earlier roster.
+                    .filter(start -> epochOf(start) <= epochOf(peers))
+                    .filter(start -> store.read(partition, start.snapshot().height(), 1)
+                            .filter(next -> start.isFollowedBy(next.first()))
+                            .isPresent());
+        } catch (IOException | DamagedHistoryException askedAgainLater) {
+            return Optional.empty();
+        }
+    }
+
+    private static int epochOf(LogStart start) {
+        return start.trim().batch().header().epoch();
     }
 
     /**

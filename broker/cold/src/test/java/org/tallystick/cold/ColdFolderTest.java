@@ -21,12 +21,14 @@ import org.tallystick.cold.segment.SegmentDirectory;
 import org.tallystick.cold.segment.SegmentDraft;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.LogStart;
 
 class ColdFolderTest extends ColdHistoryContract {
     @Override
@@ -175,6 +177,29 @@ class ColdFolderTest extends ColdHistoryContract {
 
         assertThat(node.store.startHeight(PARTITION)).isGreaterThan(600);
         assertThat(objects.segments()).containsAll(segments);
+    }
+
+    @Test
+    void aPeerMovesARestoredFoldersStartNoFurtherThanItsStoreHasBeenTrimmed() throws IOException {
+        grow(5, Retention.DEFAULT);
+        log.recover();
+        List<List<JournalRecord>> backup = List.copyOf(log.flushes);
+        grow(1, new Retention(Retention.UNLIMITED, 2_500_000));
+        LogStart own = node.store.logStart(PARTITION).orElseThrow();
+        log.checkpoint(new Retention(Retention.UNLIMITED, 1_000_000));
+        LogStart further = log.store.logStart(PARTITION).orElseThrow();
+        restartOn("restored", ColdNode.SEAL);
+        backup.forEach(node.store::appendAndSync);
+
+        assertThat(further.snapshot().height())
+                .isStrictlyBetween(own.snapshot().height(), node.store.height(PARTITION));
+        assertThat(node.cold().startGiven(further).map(LogStart::snapshot)).contains(own.snapshot());
+        for (String key : List.copyOf(objects.keys)) {
+            if (key.contains("/starts/")) {
+                objects.delete(key);
+            }
+        }
+        assertThat(node.cold().startGiven(further)).isEmpty();
     }
 
     @Test

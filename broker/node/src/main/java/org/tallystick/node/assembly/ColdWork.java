@@ -48,9 +48,7 @@ public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
 
     /** It may wait for the store. */
     void onPeersStart(LogStart start, ReplicaQueue inbox) {
-        if (history.shouldBeginAt(start)) {
-            inbox.add(replica -> replica.onOwnTrimPoint(start));
-        }
+        history.startGiven(start).ifPresent(own -> inbox.add(replica -> replica.onOwnTrimPoint(own)));
     }
 
     void findResumePoint(int partition, ReplicaQueue inbox) {
