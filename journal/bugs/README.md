@@ -142,6 +142,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-st-10](bug-st-10.md) | ST-10: the archive pass hung once the state passed 1 GiB |
 | [bug-st-11](bug-st-11.md) | ST-11: a repair accepted batches of another branch |
 | [an-open-block-outlived-a-jump](an-open-block-outlived-a-jump.md) | A jump to a resume point during an archive pass lost batches and spoilt state files |
+| [a-strayed-log-disowned-its-segments](a-strayed-log-disowned-its-segments.md) | A node that a second recovery left astray could not read its cold history from before the first |
 
 ## Security and the network
 

@@ -135,6 +135,22 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aLogThatLaterRecoveriesGaveUpStillReadsItsSegmentsFromBeforeAnEarlierOne() throws IOException {
+        grow(2, Retention.DEFAULT);
+        log.recover();
+        grow(2, Retention.DEFAULT);
+        goCold();
+
+        log.beLeftAstrayBy(2);
+        log.beLeftAstrayBy(3);
+        node.follow();
+
+        assertThatAllIsAnsweredAsByThePeer();
+        restartOn("data", ColdNode.SEAL);
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
     void aLostBranchExpiresThoughTheLogNeverReachesItsHeights() throws IOException {
         log.publish(300, 1000);
         grow(3, Retention.DEFAULT);

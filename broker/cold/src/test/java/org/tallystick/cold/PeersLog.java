@@ -144,6 +144,12 @@ final class PeersLog implements AutoCloseable {
         view = LeaderSchedule.firstViewOf(1, 4);
     }
 
+    /** Others recover from backups that hold only the first batch. */
+    void beLeftAstrayBy(int recovery) {
+        var bases = new RecoveryBases(recovery, List.of(RecoveryBases.Base.of(Leaf.of(0, batches.getFirst()))));
+        append(List.of(new JournalRecord.RecoveryStatus(0, 0, bases)));
+    }
+
     QuorumProof certificateOf(Batch batch, int signers) {
         var bundle = new Bundle(List.of(Leaf.of(view, batch)));
         List<Statement> attest = List.of(new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL));

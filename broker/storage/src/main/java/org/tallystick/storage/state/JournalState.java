@@ -6,7 +6,10 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -51,6 +54,8 @@ final class JournalState {
     private boolean hasAmnesia;
     private JournalRecord.RecoveryStatus recovery;
     private JournalRecord.Starts starts;
+    /** The recovery before the last, and any others that were the last to keep some log's head. The latest comes first. */
+    private List<RecoveryBases> formerRecoveries;
 
     JournalState(Roster roster, int blockBytes, StateImage image) {
         this.exchange = roster.exchange();
@@ -60,6 +65,7 @@ final class JournalState {
         counter = image.header.counter();
         hasAmnesia = image.header.hasAmnesia();
         recovery = image.header.recovery();
+        formerRecoveries = image.formerRecoveries;
         starts = image.header.starts();
         newestCheckpointMillis = image.header.newestCheckpointMillis();
         image.header.witnessed().forEach(witnessed::restore);
@@ -76,6 +82,35 @@ final class JournalState {
 
     RecoveryBases enactedRecovery() {
         return recovery.enacted();
+    }
+
+    /**
+     * A recovery that gives up a log's head cannot tell what leads to that head, so the log goes by the last one that kept it.
+     * Otherwise the node that holds the only copy of lost batches could not read its own cold history.
+     */
+    LogBranch branchOf(PartitionState partition) {
+        LogBranch latest = partition.branch(recovery.enacted());
+        return latest.isKept()
+                ? latest
+                : formerRecoveries.stream()
+                        .map(partition::branch)
+                        .filter(LogBranch::isKept)
+                        .findFirst()
+                        .orElse(latest);
+    }
+
+    private void setRecovery(JournalRecord.RecoveryStatus status) {
+        RecoveryBases last = recovery.enacted();
+        if (last.number() > 0 && status.enacted().number() > last.number()) {
+            Set<Integer> inUse = partitions.values().stream()
+                    .map(partition -> branchOf(partition).enacted().number())
+                    .collect(Collectors.toSet());
+            formerRecoveries = Stream.concat(
+                            Stream.of(last),
+                            formerRecoveries.stream().filter(former -> inUse.contains(former.number())))
+                    .toList();
+        }
+        recovery = status;
     }
 
     ChainHead genesis(int partition) {
@@ -118,7 +153,7 @@ final class JournalState {
             case JournalRecord.Witnessed(var progress) -> witnessed.putChecked(progress);
             case JournalRecord.WitnessedUnchecked(var progress) -> witnessed.putUnchecked(progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
-            case JournalRecord.RecoveryStatus status -> recovery = status;
+            case JournalRecord.RecoveryStatus status -> setRecovery(status);
             case JournalRecord.Starts latest -> starts = latest;
             case JournalRecord.Backed _,
                     JournalRecord.Attested _,
@@ -257,7 +292,8 @@ final class JournalState {
         }
         var header = new StateImage.Header(
                 lastFrame, counter, hasAmnesia, newestCheckpointMillis, witnessed.toList(), recovery, starts);
-        return new PendingImage(header, apps.all(), List.copyOf(governance), buffer, all, heights, blocks);
+        return new PendingImage(
+                header, apps.all(), List.copyOf(governance), formerRecoveries, buffer, all, heights, blocks);
     }
 
     private List<PartitionState> inOrder() {

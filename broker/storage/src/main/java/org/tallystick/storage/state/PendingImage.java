@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.journal.AppNumbers;
@@ -18,6 +19,7 @@ final class PendingImage {
     private final StateImage.Header header;
     private final List<AppNumbers.App> apps;
     private final List<Batch> governance;
+    private final List<RecoveryBases> formerRecoveries;
     private final StatePieces.Buffer encodedPartitions;
     private final List<PartitionState> partitions;
     private final long[] heights;
@@ -30,6 +32,7 @@ final class PendingImage {
             StateImage.Header header,
             List<AppNumbers.App> apps,
             List<Batch> governance,
+            List<RecoveryBases> formerRecoveries,
             StatePieces.Buffer encodedPartitions,
             List<PartitionState> partitions,
             long[] heights,
@@ -37,6 +40,7 @@ final class PendingImage {
         this.header = header;
         this.apps = apps;
         this.governance = governance;
+        this.formerRecoveries = formerRecoveries;
         this.encodedPartitions = encodedPartitions;
         this.partitions = partitions;
         this.heights = heights;
@@ -88,6 +92,9 @@ final class PendingImage {
         file.addList(governance);
         file.addAll(encodedPartitions);
         file.addList(openBlocks());
+        if (!formerRecoveries.isEmpty()) {
+            file.addList(formerRecoveries);
+        }
     }
 
     /** The caller holds the state's lock. */

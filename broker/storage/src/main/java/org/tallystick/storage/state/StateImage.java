@@ -11,6 +11,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.storage.journal.AppNumbers;
@@ -30,6 +31,7 @@ public final class StateImage {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             List.of());
 
     final Header header;
@@ -37,6 +39,8 @@ public final class StateImage {
     final List<Batch> governance;
     final List<PartitionImage> partitions;
     final List<OpenBlock> openBlocks;
+    /** Left out of the file if there are none. */
+    final List<RecoveryBases> formerRecoveries;
 
     record Header(
             FrameHeader lastFrame,
@@ -75,12 +79,14 @@ public final class StateImage {
             List<AppNumbers.App> apps,
             List<Batch> governance,
             List<PartitionImage> partitions,
-            List<OpenBlock> openBlocks) {
+            List<OpenBlock> openBlocks,
+            List<RecoveryBases> formerRecoveries) {
         this.header = header;
         this.apps = apps;
         this.governance = governance;
         this.partitions = partitions;
         this.openBlocks = openBlocks;
+        this.formerRecoveries = formerRecoveries;
     }
 
     public FrameHeader lastFrame() {
@@ -93,6 +99,7 @@ public final class StateImage {
         List<Batch> governance = in.nextList(Batch::read);
         List<PartitionImage> partitions = in.nextList(PartitionImage::read);
         List<OpenBlock> openBlocks = in.nextList(OpenBlock::read);
+        List<RecoveryBases> formerRecoveries = in.isAtEnd() ? List.of() : in.nextList(RecoveryBases::read);
         MalformedException.require(in.isAtEnd(), "there is more after its end");
         Set<ChainHead> heads = partitions.stream()
                 .map(partition -> partition.log().bounds().head())
@@ -100,6 +107,6 @@ public final class StateImage {
         MalformedException.require(
                 openBlocks.stream().allMatch(block -> heads.contains(block.head())),
                 "an open block does not end at its partition's head");
-        return new StateImage(header, apps, governance, partitions, openBlocks);
+        return new StateImage(header, apps, governance, partitions, openBlocks, formerRecoveries);
     }
 }

@@ -359,7 +359,7 @@ public final class StoreState implements TrimState {
     }
 
     public LogBranch branch(int partition) {
-        return locked(() -> partitionOf(partition).branch(state.enactedRecovery()));
+        return locked(() -> state.branchOf(partitionOf(partition)));
     }
 
     /** As of the frames applied so far, so it is cheap. */
