@@ -161,6 +161,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Amended by [a-restart-under-load](a-restart-under-load.md) |
 | [a-restart-under-load](a-restart-under-load.md) | Where a restart's CPU goes. The cache now holds native libraries and picocli. Method profiles and other compiler settings lost. | Holds |
 | [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Holds |
+| [cheaper-seeds](cheaper-seeds.md) | What a simulated seed costs, and how it was made cheaper. | Holds |
 
 ## Testing and attacks
 

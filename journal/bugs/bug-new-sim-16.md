@@ -17,6 +17,25 @@ Someone else checked this change. On 0a2f7f10 the two seeds that had not been tr
 
 **Cost.** A flood among 30 nodes is caught half as late again.
 
-**It has come back, and is open.** The limit grows with the nodes, but not with a run's length. `./tally simulate 8810033 --mixed` has 30 nodes, and reaches the limit at 216 s on fad5a300a, and at 208 s with unchecked COMMITs.
-The second trace grows by a steady 10,000 to 14,000 lines a second, and that run passed every check in a copy whose limit was ten times as high. The limit has not been changed.
-To scale it by time would catch a flood later in long runs.
+## It came back
+
+The limit grew with the nodes, but not with a run's length. Two mixed seeds reached it:
+
+| Seed | Nodes | Reached at | What its trace shows |
+|---|---|---|---|
+| 8810033, on fad5a300a | 30 | 216 s, and 208 s with unchecked COMMITs | A steady 10,000 to 14,000 lines a second. It passed with a limit ten times as high. |
+| 9300039, on 1c19f6bcf | 14 | 359 s | A steady 4,200 to 5,500 lines a second after the storm. Progress had resumed at 158 s. |
+
+The guess about the second was wrong: `CheckpointSchedule` does not ask for a trim proof without end, and the seed has no recovery for it to ask after.
+Two eager liars kept publishing and lying while the run waited for one topic after another to expire, which takes 110 s longer with clocks apart.
+
+**Second fix.** A random run now has a budget for each minute: 25,000 events times the square of its members, times its groups. Stories keep 5 million in all.
+
+| Members | Budget of a minute, with one group | Busiest minute of the median seed | Of the busiest of 755 seeds |
+|---|---|---|---|
+| 4 | 400,000 | 14% of that | 47% |
+| 7 | 1,225,000 | 15% | 53% |
+| 10 | 2,500,000 | 14% | 38% |
+
+No minute may have more events than a whole run had before. For 89% of those seeds, all their minutes together allow no more than the old limit did. The others are long or large.
+In those, a loop too slow to use up a minute's budget now goes unseen, where the old limit could not tell it from health. `EventLimitTest` shows both halves of the rule.

@@ -20,7 +20,7 @@ public final class World {
     /** More than any story needs in all. */
     private static final long MAX_EVENTS = 5_000_000;
 
-    /** Twice what the busiest healthy seeds need in their busiest minute. See journal/bugs/bug-new-sim-16.md. */
+    /** About twice what the busiest healthy seeds need in their busiest minute. See journal/bugs/bug-new-sim-16.md. */
     private static final long MAX_EVENTS_A_MINUTE_FOR_EACH_LINK = 25_000;
 
     private record Event(long atMicros, long number, Runnable action) implements Comparable<Event> {
