@@ -404,7 +404,7 @@ class Waves(Feature):
     """So many partitions are busy that leaders propose in waves, and a failed one loses its own in a joint view change."""
 
     CONSENSUS = "org.tallystick.consensus"
-    EACH_LEADS = 60
+    EACH_LEADS, RATE = 60, 1200
 
     def __init__(self, rig: Rig) -> None:
         super().__init__(rig)
@@ -413,7 +413,7 @@ class Waves(Feature):
 
     def begin(self) -> None:
         rig = self.rig
-        rig.rate(wide=1200)
+        rig.rate(wide=self.RATE)
         rig.client(
             "wide",
             "publish",
@@ -431,12 +431,14 @@ class Waves(Feature):
     def see_both(self, when: str) -> None:
         """No metric shows either, so the calls of one honest node are counted."""
         rig = self.rig
-        witness, leader = rig.random.sample(rig.honest(), 2)
+        witness, *others = rig.random.sample(rig.honest(), len(rig.honest()))
         methods = [f"{self.CONSENSUS}.health.Waves::{name}" for name in ("begin", "join")]
         waves, leaders = rig.calls(witness, methods, lambda: sleep(5))
         rig.mark("waves", f"{waves} with {leaders} leaders in all")
         provoked(rig, f"waves of most leaders {when}", waves * (leaders > waves * len(ALL) / 2))
         methods = [f"{self.CONSENSUS}.core.Partition::{name}" for name in ("startFromHead", "startFrom")]
+        led = rig.metrics(witness)
+        leader = max(others, key=lambda m: led.get(f"partitions_led:{rig.names[m]}", 0))
         joint, single = rig.calls(witness, methods, lambda: rig.freeze([leader], 8))
         rig.mark("views", f"{joint} began jointly, and there were {single} tries from a leader's base")
         provoked(rig, f"views of a joint change {when}", joint * (joint >= self.EACH_LEADS / 2))
@@ -465,7 +467,8 @@ class Waves(Feature):
         rig.bad_disks({m: "old"}, with_all=True)
 
     def finish(self) -> None:
-        sleep(10)
+        self.rig.await_backlog("wide", self.RATE, 60)
+        sleep(15)
         self.see_both("at the end")
 
 

@@ -3,7 +3,7 @@ import threading
 from time import sleep
 from typing import Callable
 from operators import calm, change_node_key, light, lines, read_lines, record, recover, report
-from rig import Rig, Verdict, ALL, F, QUORUM
+from rig import Rig, Verdict, ALL, F, QUORUM, together
 from scenarios import LIES, Mixed, pick, with_liars
 
 
@@ -111,14 +111,17 @@ class Clerk:
         self.thread.join()
         rig = self.rig
         rig.expect("O15", 0 in self.codes.values(), "no `tally publish` succeeded")
-        for topic, code in self.codes.items():
-            read = read_lines(rig, topic, "--from-beginning", "--idle", 2)
-            rig.expect("O15", lines(topic, 20).startswith(read) if code else read == lines(topic, 20), read)
-            if not code:
-                rig.must("anchor", *(rig.dir / topic).iterdir())
-                rig.must("verify", topic, "--roster", rig.roster)
-                rig.must("export", topic, "--out", f"{topic}.export")
-                rig.must("audit", f"{topic}.export", "--roster", rig.roster)
+        together(self.check, self.codes)
+
+    def check(self, topic: str) -> None:
+        rig, code = self.rig, self.codes[topic]
+        read = read_lines(rig, topic, "--from-beginning", "--idle", 2)
+        rig.expect("O15", lines(topic, 20).startswith(read) if code else read == lines(topic, 20), read)
+        if not code:
+            rig.must("anchor", *(rig.dir / topic).iterdir())
+            rig.must("verify", topic, "--roster", rig.roster)
+            rig.must("export", topic, "--out", f"{topic}.export")
+            rig.must("audit", f"{topic}.export", "--roster", rig.roster)
 
 
 def wander(rig: Rig, rate: int = 200, steps: str = "", mixed: int = 1, lying: int = 0) -> Verdict:
