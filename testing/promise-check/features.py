@@ -228,6 +228,10 @@ class Sharing(Growth):
         for _ in range(3):
             self.join()
 
+    def recovered(self) -> None:
+        rig = self.rig
+        rig.must("topic", "readers", self.topic, ",".join(rig.names), *rig.authority(0), "--timeout", 90)
+
     def quit(self) -> None:
         """One is killed, and all nodes lose their power about when its partitions move."""
         rig = self.rig
