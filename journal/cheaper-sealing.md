@@ -11,5 +11,26 @@
 What is left is a key for each message, derived and expanded once for the publisher and once for each of four subscribers: 7% in AES-GCM and 3% in HMAC. In a warm loop that is about 8 µs, or 7% of what a plain message costs.
 One key for a slice would not help, since a slice holds one message. One key for many messages would, but showing one to a court would then open the others.
 
+## A further look
+
+After other savings in the client, encryption was 13.7% of its profile, which adds 16%. That was peak.yaml cut to 40 s, with `--scale 0.04 --client-scale 0.05 --share-verification`, on ten crowded cores.
+There the clients of one process check each certificate once between them. Where each checks for itself, as separate apps do, encryption was 3.8% of the profile, at a tenth of that scale. Each is one run.
+
+| Part | Share of the clients' profile, % |
+|---|---|
+| AES-GCM, of which setting the key up is a third | 7.4 |
+| Deriving the message's key | 2.5 |
+| Its salt, at the publisher | 1.3 |
+| Its hash, which commits to it | 0.6 |
+| Look-ups, decoding and resends | 1.9 |
+
+Three designs were weighed against that table, and none was built. The share would have to fall to 9%.
+
+| Design | Estimated share | Why not |
+|---|---|---|
+| One SHA-256 in place of the HMAC, and no associated data, since the key is bound to the origin already | 11% | It still misses, and changes a format that four programs implement. |
+| ChaCha20, which has no set-up, with the salt checked again as its tag | 13% | Each reader would hash the whole text, which costs about what AES-GCM does. |
+| ChaCha20 with no tag, since the certificate covers the record | Under 9% | A quorum could flip the bits of an amount. |
+
 **Found on the way.** If an application had already used the native provider's shared instance, that lacked the Ed25519 key factory, and the library silently fell back to portable signatures: 203 µs for a check, and 32 µs in place of 9 to sign.
 The library now makes an instance of its own.

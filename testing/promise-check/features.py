@@ -67,7 +67,9 @@ class ColdHistory(Feature):
         rig.rate(ballast=800, early=400)
         rig.client("ballast", "publish", who=200, topics="ballast", rate="ballast", size=10_000)
         rig.client("early", "publish", who=210, count=2, topics="longest", rate="early", stamp=self.EARLY, patient=1)
-        sleep(10)
+        for _ in range(60):
+            if sum(rig.ends("longest")) < 2500:
+                sleep(1)
         rig.rate(early=0)
         rig.client("later", "publish", who=220, count=2, topics="longest", rate="side", timed=1, patient=1)
         sleep(30)
@@ -249,8 +251,8 @@ class Sharing(Growth):
             self.rig.clients[name].send_signal(signal.SIGCONT)
 
     def expect_all(self) -> None:
-        rig, first = self.rig, PARTITIONS
-        due = {(p, offset) for p, end in enumerate(rig.ends(first + self.MOST)[first:]) for offset in range(end)}
+        rig = self.rig
+        due = {(p, offset) for p, end in enumerate(rig.ends(self.topic)) for offset in range(end)}
         provoked(rig, "messages for the group", len(due))
         deadline = now() + 60
         while due and now() < deadline:
