@@ -1,6 +1,6 @@
 # NEW-KAFKA-70: after a recovery, some records of running Java producers fail
 
-This bug is open, and was narrowed. The check of the promises found it on real processes (`recovery`, seed 99848). The fixes of [NEW-KAFKA-24](bug-new-kafka-24.md) and [NEW-KAFKA-44](bug-new-kafka-44.md) cause it, and it is what [NEW-KAFKA-46](bug-new-kafka-46.md) left.
+This bug is [fixed where one group holds both the claim and the topic](#the-search), and is otherwise open. The check of the promises found it on real processes (`recovery`, seed 99848). The fixes of [NEW-KAFKA-24](bug-new-kafka-24.md) and [NEW-KAFKA-44](bug-new-kafka-44.md) cause it, and it is what [NEW-KAFKA-46](bug-new-kafka-46.md) left.
 They stay, because they replaced doubles. Here nothing is lost or doubled, and the producers go on. But the promise is that they notice nothing.
 
 **How it showed.** After an outage of 37 s and a recovery that lost nothing, a gateway that had run throughout failed 418 records of two Java producers with `UNKNOWN_SERVER_ERROR`. One had been busy in every partition, and was willing to wait for ten minutes.
@@ -25,9 +25,34 @@ And each new run says which doubt its producer was past, so the next gateway tak
 - IDs that are never passed on would close that gap for a few producers in each partition. But every start of a gateway would then take more of its app's budget, with no recovery at all.
 - To take an ID that is not fenced as proof that no lost gateway went on, or to let a new epoch contest its numbers, misses slices of that gateway which a liar holds. Their session is the later one, so nothing fences them.
 
-A group now [logs no slice from before its last recovery](bug-new-client-42.md). So the first and the third would double a record only where another group holds the topic, or by way of a lock. To use them where one group holds both is untried.
+A group now [logs no slice from before its last recovery](bug-new-client-42.md). So the first and the third would double a record only where another group holds the topic, or by way of a lock. 
 
 **Tests.** In `LostRunsTest`, `aFailureInOnePartitionDoesNotSpreadToOneInWhichTheProducerHasBeenBusySince` and `norDoesItFailAgainWhenThatGatewayIsRestartedInTurn` fail without the fix, and `butAFurtherRecoveryPutsItInDoubtAgain` guards against the double.
 `andNoneOfItsRecordsFails` is still marked as expected to fail.
 
 **Cost.** Each run takes 8 more bytes in the claim. That changes its format, as [NEW-KAFKA-44](bug-new-kafka-44.md) did, so a gateway cannot take over from one that was built before this change.
+
+## The search
+
+The two ways above guess from what the claim has kept. But where the claim's group also holds the topic, the partition can say what is logged, because no slice from before the recovery gets in any more.
+So where a batch would have failed, the gateway reads the partition's last 16 minutes, and further back if the producer's publisher ID is older. It keeps a hash of each record of the app's idempotent producers.
+A batch is sent if each of its records is either absent, or lies under the very number that it is about to get. Otherwise that producer is treated as before in that partition. After a recovery that lost nothing, every retry lies under its own numbers.
+
+The first draft had five holes, all found on paper.
+
+| Hole | Closed by |
+|---|---|
+| A gateway with lost runs wakes after the search, and its library signs their slices again for the new recovery. | A gateway signs for a recovery only once it has written its claim after it (`RecoveryLimit`). |
+| A second recovery brings back a batch that the first gave up, while its retry is still under way. | Before it signs for that recovery, the gateway searches again for what it awaits. If it finds one, or cannot search, it stops. |
+| A lost write has passed the ID on, so a batch is in conflict, and the one behind it finds free numbers and overtakes it. | The search also shows conflicts, before anything is sent. |
+| New keys for the app raise the same doubt, and no recovery keeps the old keys' slices out. | A further note in the claim rules the search out then. |
+| A lost run makes a batch look out of order, at which librdkafka stops for good. | It gets the error for an unknown outcome, as before. |
+
+**What it cannot tell apart.** If a lost write has passed an ID on, and the next producer's records equal this one's in key, value, headers and timestamp, then this one's batch is acknowledged for those. That takes a recovery that has lost certified writes.
+
+**What is left.** Batches fail as before if another group holds the topic, if the app may not read it, if it has trimmed part of that time, or if the search takes over a minute or a sixteenth of the heap. With 2 GiB that is 1.7 million records in all.
+kafkajs is not searched for, since its retries have other timestamps.
+
+**Tests.** `RecoveredTopicTest`. No test reaches the stop of the second row, because restoring whole folders cannot bring one partition's branch back and keep the claim's. None covers the last two rows.
+
+**Cost.** None before a recovery. After one, each gateway writes its claim once before its idempotent producers go on, and reads the partitions in which one is in doubt.

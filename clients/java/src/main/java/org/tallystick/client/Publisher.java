@@ -16,6 +16,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.RecoveryLimit;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.AppId;
@@ -125,6 +126,11 @@ public final class Publisher implements AutoCloseable {
                     () -> receipts.forEach(receipt -> receipt.completeExceptionally(ClientException.closed())));
         }
         return receipts;
+    }
+
+    /** For an app whose messages rest on something that a recovery can lose. Call it before the first message. */
+    public void limitRecoveries(RecoveryLimit limit) {
+        driver.submit(() -> engine().limitRecoveries(limit));
     }
 
     /** Completes when {@link #trySend} would accept a message. */

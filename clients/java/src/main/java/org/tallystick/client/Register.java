@@ -367,6 +367,11 @@ public final class Register implements AutoCloseable {
                 .thenApply(found -> found.map(this::valueOf));
     }
 
+    /** The group of nodes that holds it. */
+    public CompletableFuture<Integer> group() {
+        return foundOrCreated().thenApply(found -> found.groupOf(partitionIn(found)));
+    }
+
     private CompletableFuture<TopicPartition> partition() {
         return foundOrCreated().thenApply(found -> new TopicPartition(topic, partitionIn(found)));
     }

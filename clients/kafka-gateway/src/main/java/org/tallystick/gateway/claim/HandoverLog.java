@@ -37,7 +37,9 @@ public final class HandoverLog {
         STAMPS(64 * Limits.KIB),
         RECOVERY(LostRuns.MAX_BYTES),
         RECOVERY_OF_MARKS(LostRuns.MAX_BYTES),
-        LOST_TAKEOVER(LostRuns.MAX_BYTES);
+        LOST_TAKEOVER(LostRuns.MAX_BYTES),
+        /** A value of format level 1 ends before it. */
+        OTHER_KEYS(LostRuns.MAX_BYTES);
 
         public final int maxBytes;
 
@@ -86,7 +88,9 @@ public final class HandoverLog {
                                     in.list(MAX_ENTRIES, Page::read),
                                     in.list(MAX_ENTRIES_PER_WRITE, Entry::read),
                                     Stream.of(Note.values())
-                                            .map(note -> in.bytes(note.maxBytes))
+                                            .map(note -> note == Note.OTHER_KEYS && in.remaining() == 0
+                                                    ? new byte[0]
+                                                    : in.bytes(note.maxBytes))
                                             .toList()));
         }
     }
@@ -151,7 +155,7 @@ public final class HandoverLog {
     }
 
     /** Completes, like {@link #append}, with a write that has yet to begin. */
-    CompletableFuture<Void> writeAgain() {
+    public CompletableFuture<Void> writeAgain() {
         if (end != null) {
             return CompletableFuture.failedFuture(end);
         }
@@ -258,7 +262,7 @@ public final class HandoverLog {
         Contents last;
         try {
             last = Contents.of(bytes);
-            Stream.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER)
+            Stream.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER, Note.OTHER_KEYS)
                     .forEach(note -> LostRuns.decode(last.notes.get(note.ordinal())));
         } catch (MalformedException e) {
             return true;

@@ -143,6 +143,27 @@ public final class ServingClaim {
         return term;
     }
 
+    /** The group of nodes that holds it. */
+    public CompletableFuture<Integer> group() {
+        return register.group();
+    }
+
+    /** That group's last recovery before the last write. Like {@link #handover}, it is for this claim's thread, once confirmed. */
+    public int recovery() {
+        return Math.toIntExact(Objects.requireNonNull(own).recovery());
+    }
+
+    /** Gives the claim up for good, as if a recovery had lost its writes. It is for this claim's thread. */
+    public void abandonAfterALoss() {
+        lose(lostInARecovery());
+    }
+
+    private void lose(ServedElsewhereException end) {
+        validUntilNanos = System.nanoTime();
+        lost.complete(end);
+        handover.fail(end);
+    }
+
     /** Completes if it is replaced, or refused by a gateway that is not of its cluster. That is final. */
     public CompletableFuture<ServedElsewhereException> lost() {
         return lost;
@@ -325,9 +346,7 @@ public final class ServingClaim {
         settle(nextLook, error);
         nextLook = null;
         if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException end && !(own == null && end.isByAPeer())) {
-            validUntilNanos = System.nanoTime();
-            lost.complete(end);
-            handover.fail(end);
+            lose(end);
         } else {
             nextConfirmation = new CompletableFuture<>();
             // The holder may have stopped while it was being asked.
@@ -419,7 +438,7 @@ public final class ServingClaim {
         return inherit(last)
                 .thenComposeAsync(
                         _ -> {
-                            List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER)
+                            List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER, Note.OTHER_KEYS)
                                     .forEach(this::spareOwnProducers);
                             return write(last);
                         },
@@ -447,7 +466,7 @@ public final class ServingClaim {
                     // P4: this key can neither ask about another key's publisher IDs nor fence them, so their runs are
                     // as good as lost.
                     if (handover.restoreNotes(holder.handover())) {
-                        List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS)
+                        List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.OTHER_KEYS)
                                 .forEach(note -> doubt(
                                         note,
                                         LostRuns.decode(handover.note(note)).recovery(),
@@ -661,6 +680,11 @@ public final class ServingClaim {
                 ? null
                 : new RecoveryDoubt(
                         Math.max(holderMillis, takeoverMillis), holderMillis > 0, takeoverMillis > 0, idOfTheDoubt());
+    }
+
+    /** Whether a holder with other keys may have begun a run of this producer. Its slices could be logged at any time. */
+    public boolean mayHaveHadOtherKeys(long producerId, Duration recognisedFor) {
+        return doubtedSince(Note.OTHER_KEYS, producerId, recognisedFor) > 0;
     }
 
     /** The later of the two times would not do, as they may come from different clocks. */

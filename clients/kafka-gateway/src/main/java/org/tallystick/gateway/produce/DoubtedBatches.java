@@ -7,6 +7,8 @@ import org.tallystick.gateway.wire.ClientSoftware;
 /**
  * P4, P8: fails one producer's batches in one partition for as long as they may be logged under a run that a recovery has lost.
  *
+ * <p>That is the last resort, where {@link RecoveredLogs} cannot tell.
+ *
  * <p>Whenever a producer sends a batch, that is one of at most five which it has sent and not settled, and all later ones are new. After
  * each failure it raises its epoch, and gives the number 0 to the oldest that is left. So the fifth further batch that begins an epoch is
  * new, and so is all that follows it. That holds whichever answers are lost, since a batch that comes again counts once.
@@ -36,6 +38,9 @@ final class DoubtedBatches {
     private int logged;
 
     private boolean isOver;
+
+    /** Whether a search cannot be made, or has shown that the producer's runs are not whole. */
+    boolean isBeyondSearch;
 
     DoubtedBatches(RecoveryDoubt doubt) {
         this.doubt = doubt;

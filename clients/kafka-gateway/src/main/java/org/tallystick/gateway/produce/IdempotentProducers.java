@@ -50,6 +50,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     private final ServingClaim claim;
     private final Executor thread;
     private final Duration idle;
+    private final RecoveredLogs recoveredLogs;
     private final SharedIds ids;
     private final StoredRuns stored;
     private final Marks marks;
@@ -73,7 +74,8 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.claim = claim;
         this.thread = thread;
         this.idle = idle;
-        this.ids = new SharedIds(app, claim, thread, idle);
+        this.recoveredLogs = new RecoveredLogs(app, claim, thread, idle);
+        this.ids = new SharedIds(app, claim, recoveredLogs, thread, idle);
         this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis);
         claim.handover().whenEntriesAreLost(stored::restateAll);
         this.marks = new Marks(
@@ -108,7 +110,8 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
             // The Java client renumbers one partition only, and does not say when it has given a batch
             // up.
             if (batch.sender() != ClientSoftware.JAVA) {
-                outcome = doubts.putOffIfEarly(partition, batch, outcome, answered);
+                outcome = doubts.putOffIfEarly(partition, batch, outcome, answered)
+                        .exceptionallyCompose(state::failInDoubt);
             }
             return state.refusals.putOffIfEarly(batch, outcome, answered);
         });
@@ -274,6 +277,11 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     }
 
     @Override
+    public RecoveredLogs recoveredLogs() {
+        return recoveredLogs;
+    }
+
+    @Override
     public boolean hasPeers() {
         return claim.hasPeers();
     }
@@ -309,7 +317,9 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     /** The claim need not be confirmed again: a gateway that has been replaced can begin no run. */
     private CompletableFuture<Void> whenRunsAreInherited() {
         if (inherited.isCompletedExceptionally()) {
-            inherited = asTheHolder().thenRunAsync(this::inherit, thread);
+            inherited = asTheHolder()
+                    .thenComposeAsync(_ -> withErrorsForProducers(recoveredLogs.start()), thread)
+                    .thenRunAsync(this::inherit, thread);
         }
         return inherited;
     }

@@ -3,6 +3,7 @@ package org.tallystick.gateway.produce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -64,6 +65,18 @@ final class ProducerState {
 
         @Nullable
         RecoveryDoubt doubtAbout(long producerId);
+
+        RecoveredLogs recoveredLogs();
+    }
+
+    /** Ends an attempt to send a batch, which keeps its turn and is tried again after the search. */
+    private static final class AwaitsSearch extends RuntimeException {
+        private static final long serialVersionUID = 1;
+        private final transient CompletableFuture<?> search;
+
+        AwaitsSearch(CompletableFuture<?> search) {
+            this.search = search;
+        }
     }
 
     final long producerId;
@@ -88,6 +101,12 @@ final class ProducerState {
     private boolean mayTrimSoon;
 
     private @Nullable DoubtedBatches doubted;
+
+    /** Once a search has spared a batch in doubt, each must agree with one until the doubt is over, across further recoveries too. */
+    private boolean reliesOnSearch;
+
+    /** As it was when the last batch had its turn. */
+    private @Nullable Topic lastTopic;
 
     /** See {@link SequenceRun#passedDoubt}. */
     private long passedDoubt;
@@ -211,7 +230,7 @@ final class ProducerState {
                                 .thenCompose(_ -> part.whenItMayBeSent(() -> areNumbersUsed(batch)))
                                 .thenCompose(_ -> {
                                     arrivedAtMillis = nowMillis;
-                                    return send(topic, batch);
+                                    return sendAfterAnySearch(topic, batch);
                                 })))
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
@@ -257,6 +276,14 @@ final class ProducerState {
         return batch.epoch() < Math.max(epoch, latestEpochSeen);
     }
 
+    private CompletableFuture<CompletableFuture<List<Receipt>>> sendAfterAnySearch(Topic topic, IncomingBatch batch) {
+        lastTopic = topic;
+        return Futures.attempt(() -> send(topic, batch))
+                .exceptionallyCompose(error -> KafkaErrors.causeOf(error) instanceof AwaitsSearch waiting
+                        ? waiting.search.thenCompose(_ -> sendAfterAnySearch(topic, batch))
+                        : CompletableFuture.failedFuture(error));
+    }
+
     /** Completes when the next batch may follow, with the future of this one's receipts. */
     private CompletableFuture<CompletableFuture<List<Receipt>>> send(Topic topic, IncomingBatch batch) {
         if (isOfAnEarlierEpoch(batch)) {
@@ -266,7 +293,7 @@ final class ProducerState {
         }
         DoubtedBatches inDoubt = inDoubt();
         if (inDoubt != null && inDoubt.doubt.hasLostHolder()) {
-            inDoubt.requireNew(batch, arrivedAtMillis);
+            requireSearchedOrNew(inDoubt, batch);
         }
         if (!firstSeen().isCertain() && stored.hasPeers() && goesOnFromFirstSeen(batch)) {
             throw Refusals.notYet();
@@ -344,8 +371,72 @@ final class ProducerState {
     private void requireNotLoggedAfterALostTakeover(IncomingBatch batch) {
         DoubtedBatches inDoubt = inDoubt();
         if (inDoubt != null && loggedAsNewAtMillis <= inDoubt.doubt.sinceMillis()) {
+            requireSearchedOrNew(inDoubt, batch);
+        }
+    }
+
+    /** A batch that a search spares is compared with what that has found once its numbers are known. */
+    private void requireSearchedOrNew(DoubtedBatches inDoubt, IncomingBatch batch) {
+        if (!inDoubt.isOver() && searchedFor(inDoubt, batch).isPresent()) {
+            reliesOnSearch = true;
+        } else {
             inDoubt.requireNew(batch, arrivedAtMillis);
         }
+    }
+
+    /** A client that gives no name may change a batch's timestamps and partition between tries, so no search would find it. */
+    private Optional<LoggedRecords> searchedFor(DoubtedBatches inDoubt, IncomingBatch batch) {
+        RecoveredLogs logs = stored.recoveredLogs();
+        if (inDoubt.isBeyondSearch
+                || batch.sender() == ClientSoftware.UNNAMED
+                || !logs.canSearchFor(producerId, Objects.requireNonNull(lastTopic), partition.partition())) {
+            return Optional.empty();
+        }
+        CompletableFuture<Optional<LoggedRecords>> search = logs.search(stretchInDoubt());
+        if (!search.isDone()) {
+            throw new AwaitsSearch(search);
+        }
+        inDoubt.isBeyondSearch = search.join().isEmpty();
+        return search.join();
+    }
+
+    private RecoveredLogs.Stretch stretchInDoubt() {
+        SequenceRun last = runs.isEmpty() || isForgotten(runs.getLast()) ? null : runs.getLast();
+        return new RecoveredLogs.Stretch(partition, ids.firstUseMillis(arrivedAtMillis, last));
+    }
+
+    /** P4: each record must either be absent from the partition, or lie under the very number that it is given. */
+    private CompletableFuture<BatchOutcome> sendUnlessLoggedElsewhere(
+            SequenceRun run, PinnedBatch pinned, IncomingBatch batch) {
+        DoubtedBatches inDoubt = doubtLeftToSearches();
+        if (inDoubt == null) {
+            return pinned.send();
+        }
+        var placed = PlacedRecords.of(run.id, pinned.firstSequence(), pinned.contents());
+        if (searchedFor(inDoubt, batch)
+                .filter(logged -> !logged.wouldBeDoubledBy(placed) && !logged.conflictsWith(placed))
+                .isEmpty()) {
+            inDoubt.isBeyondSearch = true;
+            inDoubt.requireNew(batch, arrivedAtMillis);
+            return pinned.send();
+        }
+        CompletableFuture<BatchOutcome> sent = pinned.send();
+        stored.recoveredLogs().onSent(stretchInDoubt(), placed, sent);
+        return sent;
+    }
+
+    private @Nullable DoubtedBatches doubtLeftToSearches() {
+        DoubtedBatches inDoubt = reliesOnSearch ? inDoubt() : null;
+        reliesOnSearch = inDoubt != null && !inDoubt.isOver();
+        return reliesOnSearch ? inDoubt : null;
+    }
+
+    /** P8: librdkafka stops for good if it is told that its oldest batch is out of order, which may only mean that a run is lost. */
+    <T> CompletableFuture<T> failInDoubt(Throwable error) {
+        boolean mayBeOfALostRun = reliesOnSearch
+                && KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException
+                && doubtLeftToSearches() != null;
+        return CompletableFuture.failedFuture(mayBeOfALostRun ? DoubtedBatches.unknownOutcome() : error);
     }
 
     /** Under a contested run the log may hold other records than this epoch's, and in batches of any size. */
@@ -567,7 +658,7 @@ final class ProducerState {
             SequenceRun run, long position, IncomingBatch batch, int from, int to, long hash) {
         PinnedBatch pinned = ids.pin(
                 run.id, partition, run.sequenceAt(position), batch.contents().subList(from, to));
-        CompletableFuture<BatchOutcome> sent = pinned.send();
+        CompletableFuture<BatchOutcome> sent = sendUnlessLoggedElsewhere(run, pinned, batch);
         largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
         boolean mayBeAnothers = mayBeAnothers(run, position, batch);
         long arrivalMillis = arrivedAtMillis;

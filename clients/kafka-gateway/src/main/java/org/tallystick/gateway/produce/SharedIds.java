@@ -23,6 +23,7 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.RecoveryLimit;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
@@ -91,6 +92,7 @@ final class SharedIds {
     private final GatewayApp app;
     private final TallyClient client;
     private final ServingClaim claim;
+    private final RecoveryLimit recoveryLimit;
     private final Executor thread;
     private final long halfLifeMillis;
     private final Map<Id, Publisher> publishers = new HashMap<>();
@@ -102,10 +104,11 @@ final class SharedIds {
     private Id first = new Id(0, 0);
     private long runsBegun;
 
-    SharedIds(GatewayApp app, ServingClaim claim, Executor thread, Duration halfLife) {
+    SharedIds(GatewayApp app, ServingClaim claim, RecoveryLimit recoveryLimit, Executor thread, Duration halfLife) {
         this.app = app;
         this.client = app.client();
         this.claim = claim;
+        this.recoveryLimit = recoveryLimit;
         this.thread = thread;
         this.halfLifeMillis = halfLife.toMillis();
     }
@@ -126,6 +129,12 @@ final class SharedIds {
     boolean mayComeAgain(SequenceRun run, long arrivedAtMillis) {
         return arrivedAtMillis
                 <= (run.wasSentLate(run.firstPosition) ? forgottenAtMillis(run.id) : run.id.expiresAtMillis);
+    }
+
+    /** No earlier try of a batch that arrived then was sent before this time, and nothing at all under the run's ID. */
+    long firstUseMillis(long arrivedAtMillis, @Nullable SequenceRun run) {
+        long firstTryMillis = arrivedAtMillis - halfLifeMillis;
+        return run == null ? firstTryMillis : Math.min(firstTryMillis, run.id.expiresAtMillis - 2 * halfLifeMillis);
     }
 
     /** Whether the topic can trim a batch while its producer may still send it again. */
@@ -290,10 +299,12 @@ final class SharedIds {
 
     /** Its session follows from the claim and not from the clock, so a gateway that has been replaced can never outbid its successor. */
     Publisher publisherOf(Id id) {
-        return publishers.computeIfAbsent(
-                id,
-                _ -> client.newPublisher(PublisherOptions.DEFAULT.withId(
-                        id.instance, id.expiresAtMillis, claim.term() * SESSIONS_PER_TERM)));
+        return publishers.computeIfAbsent(id, _ -> {
+            Publisher publisher = client.newPublisher(
+                    PublisherOptions.DEFAULT.withId(id.instance, id.expiresAtMillis, claim.term() * SESSIONS_PER_TERM));
+            publisher.limitRecoveries(recoveryLimit);
+            return publisher;
+        });
     }
 
     PinnedBatch pin(Id id, TopicPartition partition, long firstSequence, List<Content> contents) {

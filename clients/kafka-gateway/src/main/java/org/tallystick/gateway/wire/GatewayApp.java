@@ -25,6 +25,9 @@ import org.tallystick.ledger.roster.Names;
 
 /** One credential's access to the exchange, shared by all connections that log in as it. Thread-safe. */
 public final class GatewayApp {
+    /** The members' clocks, and so the certified times, may be this far behind the gateway's. */
+    public static final long CLOCKS_APART_MILLIS = 60_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(GatewayApp.class);
     private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long REFRESH_WAIT_MILLIS = 500;

@@ -13,9 +13,6 @@ public record TimestampLead(long millis) {
     public static final TimestampLead DEFAULT =
             new TimestampLead(Duration.ofHours(1).toMillis());
 
-    /** What the gateway takes by its own clock is shown unchanged, even if the members' clocks are this far behind. */
-    private static final long CLOCKS_APART_MILLIS = 60_000;
-
     /** Any present time in microseconds or nanoseconds is beyond it. */
     private static final long LAST_MILLIS =
             Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
@@ -25,8 +22,9 @@ public record TimestampLead(long millis) {
         return Math.min(nowMillis + millis, LAST_MILLIS);
     }
 
+    /** Never for a record that the gateway has taken by its own clock. */
     public boolean isExceededBy(@Nullable Long ownMillis, long certifiedMillis) {
-        return ownMillis != null && ownMillis > certifiedMillis + millis + CLOCKS_APART_MILLIS;
+        return ownMillis != null && ownMillis > certifiedMillis + millis + GatewayApp.CLOCKS_APART_MILLIS;
     }
 
     /** The timestamp that Kafka's clients see. */
@@ -38,6 +36,6 @@ public record TimestampLead(long millis) {
 
     /** Every record that was certified before the result is shown with a timestamp before this one. */
     public long firstCertifiedFor(long timestampMillis) {
-        return Math.max(0, timestampMillis - millis - CLOCKS_APART_MILLIS);
+        return Math.max(0, timestampMillis - millis - GatewayApp.CLOCKS_APART_MILLIS);
     }
 }

@@ -1,14 +1,15 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.ALL;
+import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.backUp;
+import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.restoreAndRecover;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -25,13 +26,11 @@ import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
 /** Group 1 holds a gateway's claim and goes back to its backups. Group 0 keeps a batch whose run is lost with that. */
 @Tag("split")
 class LostRunsTest {
-    private static final List<Integer> ALL = List.of(0, 1, 2, 3);
     private static final int OWNER = 1;
     private static final Retention ONE_SECOND = new Retention(1000, Retention.UNLIMITED);
 
@@ -501,54 +500,8 @@ class LostRunsTest {
     }
 
     private static String produce(int port, String topic, int partition, MemoryRecords records) throws IOException {
-        long deadline = System.nanoTime() + GatewayRig.PATIENCE.toNanos();
         try (var client = new RawKafkaClient(port)) {
-            String outcome;
-            do {
-                client.sendBatch(topic, partition, records);
-                outcome = client.receiveOutcome();
-            } while (List.of("REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS").contains(outcome)
-                    && System.nanoTime() - deadline < 0);
-            return outcome;
+            return client.produceUntilSettled(topic, partition, records);
         }
-    }
-
-    private void backUp(GatewayRig gatewayRig) throws IOException {
-        kill(gatewayRig);
-        for (int member : ALL) {
-            GatewayAfterALossTest.copy(
-                    gatewayRig.exchange.folder().dataFolder(member, 1), folder.resolve("backup-" + member));
-        }
-        gatewayRig.exchange.local().startAll();
-    }
-
-    private void restoreAndRecover(GatewayRig gatewayRig) throws IOException {
-        restoreAndRecover(gatewayRig, 1);
-    }
-
-    private void restoreAndRecover(GatewayRig gatewayRig, int number) throws IOException {
-        String plan = "plan-" + number;
-        ExchangeFolder files = gatewayRig.exchange.folder();
-        kill(gatewayRig);
-        for (int member : ALL) {
-            Files.move(files.dataFolder(member, 1), folder.resolve("lost-" + number + "-" + member));
-            Files.move(folder.resolve("backup-" + member), files.dataFolder(member, 1));
-        }
-        List<IntFunction<String>> steps = List.of(
-                member -> "report " + files.configFile(member, 1) + " " + plan + " --number " + number,
-                member -> "supply " + files.configFile(member, 1) + " " + plan,
-                member -> "sign " + plan + " --roster " + files.rosterFile() + " --authority "
-                        + files.authorityFile(member),
-                member -> "enact " + files.configFile(member, 1) + " " + plan);
-        steps.forEach(step -> GatewayAfterALossTest.recover(gatewayRig, ALL, step));
-        gatewayRig.exchange.local().startAll();
-    }
-
-    private static void kill(GatewayRig gatewayRig) {
-        ALL.forEach(member -> gatewayRig
-                .exchange
-                .local()
-                .node(gatewayRig.exchange.folder().nodeNumber(member, 1))
-                .kill());
     }
 }

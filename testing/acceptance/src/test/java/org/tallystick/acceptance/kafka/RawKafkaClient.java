@@ -271,4 +271,16 @@ final class RawKafkaClient implements AutoCloseable {
     public void close() throws IOException {
         socket.close();
     }
+
+    /** Sends the batch again for as long as it is told to. */
+    String produceUntilSettled(String topic, int partition, MemoryRecords records) throws IOException {
+        long deadline = System.nanoTime() + GatewayRig.PATIENCE.toNanos();
+        String outcome;
+        do {
+            sendBatch(topic, partition, records);
+            outcome = receiveOutcome();
+        } while (List.of("REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS").contains(outcome)
+                && System.nanoTime() - deadline < 0);
+        return outcome;
+    }
 }

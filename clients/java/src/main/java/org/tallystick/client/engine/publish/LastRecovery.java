@@ -2,6 +2,7 @@ package org.tallystick.client.engine.publish;
 
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
+import java.util.function.IntUnaryOperator;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
@@ -17,6 +18,7 @@ final class LastRecovery {
     private final Scheduler scheduler;
     private final Route route;
     private final KnownRecovery known;
+    private final IntUnaryOperator limit;
     private final Runnable onAsked;
 
     /** What too few members have named, or 0 once a quorum has answered. */
@@ -25,15 +27,22 @@ final class LastRecovery {
     /** Whether the members are being asked, or have just been. */
     private boolean isAsking;
 
-    LastRecovery(Scheduler scheduler, Route route, Runnable onAsked) {
+    LastRecovery(Scheduler scheduler, Route route, IntUnaryOperator limit, Runnable onAsked) {
         this.scheduler = scheduler;
         this.route = route;
         this.known = route.knownRecovery;
+        this.limit = limit;
         this.onAsked = onAsked;
     }
 
     int number() {
-        return Math.max(known.number(), unconfirmed);
+        int named = Math.max(known.number(), unconfirmed);
+        int allowed = named == 0 ? 0 : limit.applyAsInt(named);
+        if (allowed < named) {
+            // No slice is signed ahead, so nothing else would find out that the number is false.
+            onNamed(named);
+        }
+        return allowed;
     }
 
     /** A member that has refused a slice says that this is its last recovery. */

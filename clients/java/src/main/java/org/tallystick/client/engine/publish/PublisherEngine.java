@@ -29,6 +29,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.RecoveryLimit;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.Encodable;
@@ -51,6 +52,7 @@ public final class PublisherEngine {
     private final Map<String, Deque<PendingMessage>> awaitingTopic = new TreeMap<>();
     private final Set<PendingMessage> awaitingPartition = new LinkedHashSet<>(0);
     private final Consumer<PublisherEngine> onClosed;
+    private RecoveryLimit recoveryLimit = (group, recovery) -> recovery;
     private @Nullable ClientException stoppedBy;
 
     /** Most publishers keep to one topic, and so are spared three look-ups. No earlier message still waits for it. */
@@ -83,6 +85,10 @@ public final class PublisherEngine {
         this.results = new SendResults(scheduler, topics, options.deliveryTimeout(), onReleased);
         this.stickyChoice = scheduler.random().nextInt(Integer.MAX_VALUE);
         this.onClosed = onClosed;
+    }
+
+    public void limitRecoveries(RecoveryLimit limit) {
+        recoveryLimit = limit;
     }
 
     /** The one that new messages go under. */
@@ -274,6 +280,7 @@ public final class PublisherEngine {
                     routes.main(group),
                     topics.denials,
                     mayGetRoomIn,
+                    recovery -> recoveryLimit.latestToSignFor(group, recovery),
                     ids,
                     signer,
                     results,

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             Route route,
             DenialChecker denials,
             IntPredicate mayGetRoomIn,
+            IntUnaryOperator recoveryLimit,
             PublisherIds ids,
             SliceSigner signer,
             SendResults results,
@@ -128,7 +130,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.lookBehindSilence = scheduler.alarm(this::lookBehindSilence);
         this.hedge = new PublishHedge(scheduler, route, unanswered.values(), this::transmit);
         this.screen = new ProofScreen(scheduler, route, this::takeScreened, this::askEveryone);
-        this.lastRecovery = new LastRecovery(scheduler, route, pump::request);
+        this.lastRecovery = new LastRecovery(scheduler, route, recoveryLimit, pump::request);
         route.add(this);
     }
 

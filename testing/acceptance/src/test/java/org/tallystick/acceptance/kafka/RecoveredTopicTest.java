@@ -1,0 +1,182 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.ALL;
+import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.backUp;
+import static org.tallystick.acceptance.kafka.BackupsOfGroupOne.restoreAndRecover;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.Register;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.node.local.Founding;
+
+/** Group 1 holds both a gateway's claim and the topic, so after a recovery the partition shows which batches are logged. */
+@Tag("split")
+@SuppressWarnings("NullAway.Init")
+class RecoveredTopicTest {
+    private static final long FIRST_GATEWAYS_SESSION = ((1L << 39) + 1) << 20;
+
+    @TempDir
+    Path folder;
+
+    private final int port = GatewayRig.freePort();
+    private GatewayRig rig;
+    private Path app;
+    private TallyProcess gateway;
+
+    @BeforeEach
+    void start() throws IOException {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        rig = GatewayRig.withNodesInThisJvm(folder);
+        app = rig.newProfile(1, "app");
+        startGateway();
+        rig.client
+                .createTopic(new CreateTopic("orders", 2).with(Access.OPEN).inGroups(List.of(1)))
+                .join();
+        assertThat(rig.client
+                        .topic(Register.topicOf(rig.exchange.roster().memberName(1)))
+                        .join()
+                        .groups())
+                .containsExactly(1);
+    }
+
+    private void startGateway() {
+        gateway = rig.startGateway(port, app).awaitOutput("ready:");
+    }
+
+    @AfterEach
+    void stop() {
+        gateway.close();
+        rig.close();
+    }
+
+    /** The gateway lives through the first recovery, after which the producer needs a new run. It is replaced across the second. */
+    @Test
+    void noRecordOfAJavaProducerFails() throws Exception {
+        try (var producer = rig.producer("bootstrap.servers=127.0.0.1:" + port)) {
+            producer.send(new ProducerRecord<>("orders", 0, null, "a")).get();
+            backUp(rig);
+            restoreAndRecover(rig, 1);
+            producer.send(new ProducerRecord<>("orders", 1, null, "c")).get();
+
+            gateway.close();
+            backUp(rig);
+            restoreAndRecover(rig, 2);
+            startGateway();
+            producer.send(new ProducerRecord<>("orders", 0, null, "b")).get();
+            producer.send(new ProducerRecord<>("orders", 1, null, "d")).get();
+        }
+        assertThat(rig.log("orders")).map(Message::text).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void aRetryIsAcknowledgedIfItsRunIsKeptAndFailsIfItIsLoggedUnderALostOne() throws Exception {
+        assertThat(produce(1, 0, 0, "kept")).isEqualTo("0");
+        assertThat(produce(4, 0, 0, "holds the ID")).isEqualTo("1");
+        gateway.close();
+        logUnderALostRun("lost run", 7, System.currentTimeMillis() + 600_000);
+        PublisherId held = rig.log("orders").get(1).publisher();
+        logUnderALostRun("took it over", held.instance(), held.expiresAtMillis());
+        backUp(rig);
+        restoreAndRecover(rig);
+        startGateway();
+
+        assertThat(produce(1, 0, 0, "kept")).isEqualTo("0");
+        assertThat(produce(1, 0, 1, "next")).isEqualTo("4");
+        assertThat(produce(2, 0, 0, "lost run")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produce(2, 1, 0, "lost run")).as("renumbered").isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produce(3, 0, 0, "cut anew", "lost run")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produce(4, 0, 1, "under a used number")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produce(4, 0, 2, "would overtake it")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(rig.log("orders"))
+                .map(Message::text)
+                .containsExactly("kept", "holds the ID", "lost run", "took it over", "next");
+    }
+
+    @Test
+    void norIsItLoggedAgainIfAFurtherRecoveryBringsItsFirstTryBack() throws Exception {
+        gateway.close();
+        backUp(rig);
+        logUnderALostRun("a", 7, System.currentTimeMillis() + 600_000);
+        restoreAndRecover(rig, 1);
+        startGateway();
+        assertThat(produce(1, 0, 0, "a")).isEqualTo("0");
+
+        gateway.close();
+        for (int member : ALL) {
+            Files.move(folder.resolve("lost-1-" + member), folder.resolve("backup-" + member));
+        }
+        restoreAndRecover(rig, 2);
+        startGateway();
+
+        assertThat(produce(1, 0, 0, "a")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(rig.log("orders")).map(Message::text).containsExactly("a");
+    }
+
+    /** So a gateway that wakes with lost runs logs nothing behind its successor's search. */
+    @Test
+    void aSliceStaysOutOfTheLogUntilItsPublisherMaySignForTheRecovery() throws Exception {
+        var allowed = new AtomicInteger();
+        var asked = new Semaphore(0);
+        try (Publisher limited = rig.client.newPublisher(PublisherOptions.DEFAULT)) {
+            limited.limitRecoveries((_, _) -> {
+                asked.release();
+                return allowed.get();
+            });
+            backUp(rig);
+            restoreAndRecover(rig);
+            var held = limited.send(OutgoingMessage.ofText("orders", "held").withPartition(0));
+            assertThat(asked.tryAcquire(3, GatewayRig.PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                    .isTrue();
+
+            assertThat(produce(1, 0, 0, "free")).isEqualTo("0");
+            assertThat(held).isNotDone();
+            allowed.set(1);
+            assertThat(held.join().offset()).isEqualTo(1);
+        }
+    }
+
+    /** It leaves just what a gateway leaves whose write of that run is lost. */
+    private void logUnderALostRun(String value, long instance, long expiresAtMillis) {
+        try (TallyClient client =
+                        TallyClient.connect(app, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
+                Publisher publisher = client.newPublisher(
+                        PublisherOptions.DEFAULT.withId(instance, expiresAtMillis, FIRST_GATEWAYS_SESSION + 1000))) {
+            publisher
+                    .send(OutgoingMessage.ofText("orders", value)
+                            .withPartition(0)
+                            .withTimestamp(1))
+                    .join();
+        }
+    }
+
+    private String produce(long producer, int epoch, int sequence, String... values) throws IOException {
+        try (var client = new RawKafkaClient(port)) {
+            client.introduceAs("apache-kafka-java");
+            return client.produceUntilSettled(
+                    "orders", 0, RawKafkaClient.records(Compression.NONE, producer, epoch, sequence, values));
+        }
+    }
+}
