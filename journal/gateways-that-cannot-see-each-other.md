@@ -57,8 +57,21 @@ A gateway listed only the peers whose last probe had been answered within 700 ms
 A test that stalls the standby while a client asks strands that client in the same way. A silent peer now stays listed for 10 s, and one whose port is closed still leaves at once.
 To list all for ever would make an admin client, which asks every broker, wait for a machine that is gone. After a longer stall only `bootstrap.servers` helps.
 
-## A failure that is not explained
+## A failure on overloaded cores
 
 At e8ca02b02, `KafkajsThroughFaultsTest#norDoesOneWhenAllConnectionsAreCutAgainAndAgain` failed in a full check that shared its 32 cores with simulations, at a load average of about 150.
 With four sends at once, 5 of 76 failed, one with a closed connection and four with `NOT_ENOUGH_REPLICAS`. Nothing was lost or doubled. A send took 1.6 s on average, and connections were cut every 2 s, so five retries may simply have been too few.
-That was not proven, and the test is unchanged. It had passed at 8246441d7.
+It had passed at 8246441d7.
+
+To prove that, the test's proxy was made to hold back each answer of a gateway that was not overloaded. These are single runs, with four sends at once.
+
+| Answers held back for | Failed sends | Most cuts that one send met | Failed if a third cut waits for that send |
+|---|---|---|---|
+| 0 ms (twice) | 0 of 1,170 | 1 | 0 |
+| 200 ms | 0 of 94 | 1 | 0 |
+| 400 ms | 9 of 18 | 9 | 0 |
+| 600 ms | 9 of 13 | 10 | 0 |
+| 900 ms | 1 of 16 | 12 | 0 |
+
+The errors were the same two. kafkajs has one request in flight, so four sends take turns, and each cut costs all of them a try. One runs out of tries, and the others then find its numbers used.
+So the test was wrong: it cut by the clock, and demanded that five retries suffice. A cut now also waits for the sends that the last one hit, and there are always 14. On a machine that keeps up, nothing changes.
