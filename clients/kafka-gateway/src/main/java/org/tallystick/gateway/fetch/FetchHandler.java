@@ -1,5 +1,7 @@
 package org.tallystick.gateway.fetch;
 
+import java.util.function.ToIntFunction;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +35,10 @@ import org.tallystick.ledger.log.Limits;
 /** Answers one connection's fetch requests, one at a time and on its thread. It keeps no fetch sessions. */
 public final class FetchHandler {
     private static final int MAX_ANSWER_BYTES = 16 * Limits.MIB;
-    private static final int MAX_PARTITIONS = 16_384;
+    /** See {@link #shareOfEachBacklog}. */
+ private static final int BACKLOG_BYTES = Limits.MIB / 2;
+
+ private static final int MAX_PARTITIONS = 16_384;
 
     /** For all of a connection's look-ups together, beyond the first receipt of each. */
     private static final int MAX_RECEIPT_BYTES = 4 * Limits.MIB;
@@ -210,19 +215,45 @@ public final class FetchHandler {
         var topics = new ArrayList<FetchableTopicResponse>();
         int limit = Math.clamp(fetch.request.maxBytes(), 0, MAX_ANSWER_BYTES);
         int used = 0;
+ int share = shareOfEachBacklog(fetch);
         for (Wanted wanted : fetch.wanted) {
             PartitionData part =
-                    partOf(wanted, Math.max(0, Math.min(limit - used, wanted.asked.partitionMaxBytes())), used == 0);
+                    partOf(wanted, Math.max(0, Math.min(limit - used, wanted.asked.partitionMaxBytes())), isSetAside(wanted) ? share : limit, used == 0);
             used += part.records().sizeInBytes();
             if (topics.isEmpty() || !topics.getLast().topic().equals(wanted.topic)) {
                 topics.add(new FetchableTopicResponse().setTopic(wanted.topic));
             }
             topics.getLast().partitions().add(part);
         }
-        return new FetchResponseData().setResponses(topics);
+        if (share < Integer.MAX_VALUE) {
+ putSmallestFirst(topics);
+ }
+ return new FetchResponseData().setResponses(topics); }
+
+    /**
+     * A consumer works through one answer before it sees the next. So if it is slower than the exchange, and has caught up in some
+     * partitions, it gets its backlogs in small pieces. New records then wait behind little.
+     */
+    private int shareOfEachBacklog(Waiting fetch) {
+        int backlogs = 0;
+        for (Wanted wanted : fetch.wanted) {
+            backlogs += isSetAside(wanted) && wanted.bytes() > 0 ? 1 : 0;
+        }
+        return backlogs == 0 ? Integer.MAX_VALUE : Math.max(BACKLOG_BYTES, fetch.request.minBytes()) / backlogs;
     }
 
-    private PartitionData partOf(Wanted wanted, int maxBytes, boolean isFirst) {
+    private boolean isSetAside(Wanted wanted) {
+        return wanted.buffer != null && fetchBuffers.waitsForItsConsumer(wanted.buffer);
+    }
+
+    /** librdkafka hands records to its app in the order of the answer. */
+    private static void putSmallestFirst(List<FetchableTopicResponse> topics) {
+        ToIntFunction<PartitionData> bytes = part -> part.records().sizeInBytes();
+        topics.forEach(topic -> topic.partitions().sort(Comparator.comparingInt(bytes)));
+        topics.sort(Comparator.comparingInt(topic -> topic.partitions().stream().mapToInt(bytes).sum()));
+    }
+
+    private PartitionData partOf(Wanted wanted, int maxBytes, int enoughBytes, boolean isFirst) {
         int index = wanted.asked.partition();
         if (!wanted.isReady()) {
             return withoutAnEnd(index);
@@ -241,7 +272,7 @@ public final class FetchHandler {
             lookups.remove(new TopicPartition(wanted.topic, index));
             return found;
         }
-        PartitionData part = wanted.buffer.answer(index, maxBytes, isFirst);
+        PartitionData part = wanted.buffer.answer(index, maxBytes, enoughBytes, isFirst);
         if (part.errorCode() != Errors.NONE.code()) {
             fetchBuffers.onErrorAnswered(new TopicPartition(wanted.topic, index));
         }

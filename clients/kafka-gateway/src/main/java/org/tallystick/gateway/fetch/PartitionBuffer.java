@@ -168,8 +168,11 @@ final class PartitionBuffer {
         return message.heldBytes() + BYTES_AROUND_A_MESSAGE;
     }
 
-    /** @param mustHaveOne the first message of an answer goes out whatever its size, or it would never go */
-    PartitionData answer(int partition, int maxBytes, boolean mustHaveOne) {
+    /**
+ * @param enoughBytes it ends with the message that goes beyond these
+ * @param mustHaveOne the first message of an answer goes out whatever its size, or it would never go
+ */
+    PartitionData answer(int partition, int maxBytes, int enoughBytes, boolean mustHaveOne) {
         if (hasDiverged) {
             return FetchHandler.failed(partition, new CorruptRecordException());
         }
@@ -179,10 +182,8 @@ final class PartitionBuffer {
         LogSpan known = Objects.requireNonNull(span);
         var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne, lead);
         long servedUpTo = firstOffset;
-        for (Message message : messages) {
-            if (!batch.add(message)) {
-                break;
-            }
+        long servedBytes = 0; for (Message message : messages) { if (servedBytes > enoughBytes || !batch.add(message)) { break; }
+ servedBytes += message.recordBytes();
             servedUpTo++;
         }
         if (isSpanOutdated() && servedUpTo >= Math.max(known.end().nextOffset(), nextOffset())) {

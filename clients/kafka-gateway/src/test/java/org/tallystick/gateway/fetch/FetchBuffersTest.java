@@ -28,7 +28,7 @@ class FetchBuffersTest {
     private Errors fetch(long offset) {
         PartitionBuffer buffer = buffers.at(PARTITION, offset);
         connection.runPendingTasks();
-        Errors answer = Errors.forCode(buffer.answer(0, 1, true).errorCode());
+        Errors answer = Errors.forCode(buffer.answer(0, 1, 1, true).errorCode());
         buffers.onErrorAnswered(PARTITION);
         return answer;
     }
