@@ -74,4 +74,4 @@ To prove that, the test's proxy was made to hold back each answer of a gateway t
 | 900 ms | 1 of 16 | 12 | 0 |
 
 The errors were the same two. kafkajs has one request in flight, so four sends take turns, and each cut costs all of them a try. One runs out of tries, and the others then find its numbers used.
-So the test was wrong: it cut by the clock, and demanded that five retries suffice. A cut now also waits for the sends that the last one hit, and there are always 14. On a machine that keeps up, nothing changes.
+So the test was wrong: it cut by the clock, and demanded that five retries suffice. A cut now waits for any send that has met two, as in the last column, and there are always 14. On a machine that keeps up, nothing changes.
