@@ -22,7 +22,16 @@ A subscriber could have made receipts from the ranges that it verifies. But a ra
 To pause single partitions was not built: the library drops what it has fetched for a paused one, so a slow consumer's backlog would be read up to three times.
 Instead the partitions that are behind move to a second subscriber, at their last chain hash, and only that one is paused. A connection that is behind everywhere or nowhere keeps one.
 
-A librdkafka consumer read 140 MB at 5 MB a second, and 20 live records, on shared and busy cores. The slowest took 5.8 s before, 0.6 s after, and 0.4 s with Kafka's own broker. Two more pairs gave the same two figures. The remaining difference was not traced.
+A librdkafka consumer read 140 MB at 5 MB a second, and 20 live records, on shared and busy cores. The slowest took 5.8 s before, 0.6 s after, and 0.4 s with Kafka's own broker. Two more pairs gave the same two figures. Most of either is the consumer's own queue of 1 MiB, which takes 0.2 s. The rest is the wait for its next fetch, and the backlog in front of the record in that answer.
+So while the consumer is the slower side, an answer now holds only half a MiB of the backlogs that were set aside, and the smallest topics come first. Such a consumer still gets 50 MB a second at a round trip of 10 ms.
+
+| Two runs, all three side by side on busy cores | Mean | Slowest | Slowest but for the first (second run) |
+|---|---|---|---|
+| Kafka's own broker | 0.31, 0.31 s | 0.40, 0.41 s | 0.40 s |
+| Before | 0.34, 0.34 s | 0.45, 0.41 s | 0.41 s |
+| After | 0.31, 0.29 s | 0.53, 0.41 s | 0.35 s |
+
+The first record comes before any backlog is set aside. The two changes were not measured apart.
 
 ## A group of nodes that is down
 

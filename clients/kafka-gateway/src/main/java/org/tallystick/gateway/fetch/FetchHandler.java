@@ -226,7 +226,8 @@ public final class FetchHandler {
             topics.getLast().partitions().add(part);
         }
         if (share < Integer.MAX_VALUE) {
- putSmallestFirst(topics);
+ // librdkafka hands records to its app in the order of the answer.
+ topics.sort(Comparator.comparingInt(FetchHandler::bytesIn));
  }
  return new FetchResponseData().setResponses(topics); }
 
@@ -246,11 +247,8 @@ public final class FetchHandler {
         return wanted.buffer != null && fetchBuffers.waitsForItsConsumer(wanted.buffer);
     }
 
-    /** librdkafka hands records to its app in the order of the answer. */
-    private static void putSmallestFirst(List<FetchableTopicResponse> topics) {
-        ToIntFunction<PartitionData> bytes = part -> part.records().sizeInBytes();
-        topics.forEach(topic -> topic.partitions().sort(Comparator.comparingInt(bytes)));
-        topics.sort(Comparator.comparingInt(topic -> topic.partitions().stream().mapToInt(bytes).sum()));
+    private static int bytesIn(FetchableTopicResponse topic) {
+        return topic.partitions().stream().mapToInt(part -> part.records().sizeInBytes()).sum();
     }
 
     private PartitionData partOf(Wanted wanted, int maxBytes, int enoughBytes, boolean isFirst) {

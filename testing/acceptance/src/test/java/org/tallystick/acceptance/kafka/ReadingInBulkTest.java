@@ -90,7 +90,26 @@ class ReadingInBulkTest {
     }
 
     @Test
-    void aConsumerThatFallsBehindInOnePartitionAfterAnotherGetsEveryRecordOnce() throws Exception {
+    void aSlowConsumerWithALivePartitionGetsItsBacklogInSmallPieces() throws Exception {
+        String topic = rig.topic(2);
+        try (var client = new RawKafkaClient(rig.port);
+                var producer = rig.producer()) {
+            for (int n = 0; n < 300; n++) {
+                producer.send(new ProducerRecord<>(topic, 0, null, "x".repeat(100_000)));
+            }
+            producer.flush();
+
+            GatewayRig.until("a fetch of 1 MiB brought just over half of that, three times in a row", () -> IntStream.range(0, 3).allMatch(_ -> {
+                try {
+                    return client.fetch(topic, 0, 1).records().sizeInBytes() / 100_000 == 6;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }));
+        }
+    }
+
+ @Test void aConsumerThatFallsBehindInOnePartitionAfterAnotherGetsEveryRecordOnce() throws Exception {
         String topic = rig.topic(3);
         String padding = "x".repeat(100_000);
         try (var consumer = rig.consumer("auto.offset.reset=earliest", "max.partition.fetch.bytes=300000");
