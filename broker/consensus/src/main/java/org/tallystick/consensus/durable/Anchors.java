@@ -74,14 +74,13 @@ public final class Anchors {
             return null;
         }
         long height = certificate.leaf().height();
-        return history.checkpoint(header.partition())
+        return history.ownCheckpoint(header.partition())
                 .filter(latest -> height <= latest.checkpoint().here().height())
                 .filter(latest -> mayAnchor(latest.batch().certificate(), certificate))
                 .flatMap(latest -> history.proveHistory(
                                 header.partition(),
                                 height,
                                 latest.checkpoint().here().height())
-                        // After a jump the checkpoint is a peer's, and a recovery may have lost it.
                         .filter(path -> path.rootFrom(certificate.leaf().batchHash())
                                 .equals(latest.checkpoint().here().historyRoot()))
                         .map(path -> new Anchor(path, latest)))

@@ -45,6 +45,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
@@ -149,10 +150,14 @@ public final class NodeAssembly {
         history = new HistoryServer(store, platform.rosters(), observer::onDamagedRead);
         peerReads = new PeerReadPool(seat.size(), history, platform);
         diskSpace = new DiskSpaceMonitor(platform, observer, meters);
-        scrubber = new Scrubber(seat, platform, observer, meters);
         fromParent = platform.newInbox();
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
+        scrubber = new Scrubber(seat, platform, observer, meters, start -> {
+            if (cold != null) {
+                cold.onPeersStart(start, queries);
+            }
+        });
         standings = new StandingRelay(seat, settings.keys.signing(), platform, peers, queries, this::report);
         serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
@@ -316,6 +321,11 @@ public final class NodeAssembly {
         @Override
         public void absent(long members) {
             platform.setAbsent(members);
+        }
+
+        @Override
+        public void rejected(int member, InvalidProofException problem) {
+            platform.reject(member, problem);
         }
 
         @Override
