@@ -240,11 +240,11 @@ final class FetchBuffers {
     }
 
     /** Whether it has been set aside as a backlog, and its consumer is still the slower side. */
- boolean waitsForItsConsumer(PartitionBuffer buffer) {
- return backlog.bytes >= FULL_BYTES / 2 && buffer.feed().equals(backlog);
- }
+    boolean waitsForItsConsumer(PartitionBuffer buffer) {
+        return backlog.bytes >= FULL_BYTES / 2 && buffer.feed().equals(backlog);
+    }
 
- private boolean isLiveFull() {
+    private boolean isLiveFull() {
         return bytes() >= FULL_BYTES && live.bytes >= LIVE_BYTES;
     }
 

@@ -1,8 +1,7 @@
 package org.tallystick.gateway.fetch;
 
-import java.util.function.ToIntFunction;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,9 +35,9 @@ import org.tallystick.ledger.log.Limits;
 public final class FetchHandler {
     private static final int MAX_ANSWER_BYTES = 16 * Limits.MIB;
     /** See {@link #shareOfEachBacklog}. */
- private static final int BACKLOG_BYTES = Limits.MIB / 2;
+    private static final int BACKLOG_BYTES = Limits.MIB / 2;
 
- private static final int MAX_PARTITIONS = 16_384;
+    private static final int MAX_PARTITIONS = 16_384;
 
     /** For all of a connection's look-ups together, beyond the first receipt of each. */
     private static final int MAX_RECEIPT_BYTES = 4 * Limits.MIB;
@@ -215,10 +214,13 @@ public final class FetchHandler {
         var topics = new ArrayList<FetchableTopicResponse>();
         int limit = Math.clamp(fetch.request.maxBytes(), 0, MAX_ANSWER_BYTES);
         int used = 0;
- int share = shareOfEachBacklog(fetch);
+        int share = shareOfEachBacklog(fetch);
         for (Wanted wanted : fetch.wanted) {
-            PartitionData part =
-                    partOf(wanted, Math.max(0, Math.min(limit - used, wanted.asked.partitionMaxBytes())), isSetAside(wanted) ? share : limit, used == 0);
+            PartitionData part = partOf(
+                    wanted,
+                    Math.max(0, Math.min(limit - used, wanted.asked.partitionMaxBytes())),
+                    isSetAside(wanted) ? share : limit,
+                    used == 0);
             used += part.records().sizeInBytes();
             if (topics.isEmpty() || !topics.getLast().topic().equals(wanted.topic)) {
                 topics.add(new FetchableTopicResponse().setTopic(wanted.topic));
@@ -226,10 +228,11 @@ public final class FetchHandler {
             topics.getLast().partitions().add(part);
         }
         if (share < Integer.MAX_VALUE) {
- // librdkafka hands records to its app in the order of the answer.
- topics.sort(Comparator.comparingInt(FetchHandler::bytesIn));
- }
- return new FetchResponseData().setResponses(topics); }
+            // librdkafka hands records to its app in the order of the answer.
+            topics.sort(Comparator.comparingInt(FetchHandler::bytesIn));
+        }
+        return new FetchResponseData().setResponses(topics);
+    }
 
     /**
      * A consumer works through one answer before it sees the next. So if it is slower than the exchange, and has caught up in some
@@ -248,7 +251,9 @@ public final class FetchHandler {
     }
 
     private static int bytesIn(FetchableTopicResponse topic) {
-        return topic.partitions().stream().mapToInt(part -> part.records().sizeInBytes()).sum();
+        return topic.partitions().stream()
+                .mapToInt(part -> part.records().sizeInBytes())
+                .sum();
     }
 
     private PartitionData partOf(Wanted wanted, int maxBytes, int enoughBytes, boolean isFirst) {

@@ -169,9 +169,9 @@ final class PartitionBuffer {
     }
 
     /**
- * @param enoughBytes it ends with the message that goes beyond these
- * @param mustHaveOne the first message of an answer goes out whatever its size, or it would never go
- */
+     * @param enoughBytes it ends with the message that goes beyond these
+     * @param mustHaveOne the first message of an answer goes out whatever its size, or it would never go
+     */
     PartitionData answer(int partition, int maxBytes, int enoughBytes, boolean mustHaveOne) {
         if (hasDiverged) {
             return FetchHandler.failed(partition, new CorruptRecordException());
@@ -182,8 +182,12 @@ final class PartitionBuffer {
         LogSpan known = Objects.requireNonNull(span);
         var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne, lead);
         long servedUpTo = firstOffset;
-        long servedBytes = 0; for (Message message : messages) { if (servedBytes > enoughBytes || !batch.add(message)) { break; }
- servedBytes += message.recordBytes();
+        long servedBytes = 0;
+        for (Message message : messages) {
+            if (servedBytes > enoughBytes || !batch.add(message)) {
+                break;
+            }
+            servedBytes += message.recordBytes();
             servedUpTo++;
         }
         if (isSpanOutdated() && servedUpTo >= Math.max(known.end().nextOffset(), nextOffset())) {

@@ -42,8 +42,9 @@ final class LogSearch implements MessageHandler {
         // In this order, the span shows any trim that the offset has skipped.
         return client.offsetAt(partition, fromMillis)
                 .thenCompose(first -> client.spanOfOffsets(partition).thenCompose(span -> {
-                    // P4: a recovery may keep a lock that is yet to be certified. Until then, members mark their answers.
- if (span.possiblyStale()) {
+                    // P4: a recovery may keep a lock that is yet to be certified. Until then, members mark their
+                    // answers.
+                    if (span.possiblyStale()) {
                         throw notNow();
                     }
                     long end = span.end().nextOffset();

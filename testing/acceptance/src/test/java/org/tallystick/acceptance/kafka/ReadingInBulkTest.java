@@ -99,17 +99,20 @@ class ReadingInBulkTest {
             }
             producer.flush();
 
-            GatewayRig.until("a fetch of 1 MiB brought just over half of that, three times in a row", () -> IntStream.range(0, 3).allMatch(_ -> {
-                try {
-                    return client.fetch(topic, 0, 1).records().sizeInBytes() / 100_000 == 6;
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            }));
+            GatewayRig.until(
+                    "a fetch of 1 MiB brought just over half of that, three times in a row",
+                    () -> IntStream.range(0, 3).allMatch(_ -> {
+                        try {
+                            return client.fetch(topic, 0, 1).records().sizeInBytes() / 100_000 == 6;
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    }));
         }
     }
 
- @Test void aConsumerThatFallsBehindInOnePartitionAfterAnotherGetsEveryRecordOnce() throws Exception {
+    @Test
+    void aConsumerThatFallsBehindInOnePartitionAfterAnotherGetsEveryRecordOnce() throws Exception {
         String topic = rig.topic(3);
         String padding = "x".repeat(100_000);
         try (var consumer = rig.consumer("auto.offset.reset=earliest", "max.partition.fetch.bytes=300000");
