@@ -56,3 +56,6 @@ kafkajs is not searched for, since its retries have other timestamps.
 **Tests.** `RecoveredTopicTest`. No test reaches the stop of the second row, because restoring whole folders cannot bring one partition's branch back and keep the claim's. None covers the last two rows.
 
 **Cost.** None before a recovery. After one, each gateway writes its claim once before its idempotent producers go on, and reads the partitions in which one is in doubt.
+
+**A new producer in doubt.** One run of `LostRunsTest` failed the batch of a producer that had got its ID after the recovery. That whole test took 13 s, so most likely the claim was still valid from before the outage when the ID was given out, and lapsed just afterwards.
+An ID now waits for a new look at the claim, which costs a producer's start one round trip.

@@ -250,9 +250,10 @@ public final class ServingClaim {
 
     /** Completes once no other gateway can have been serving the app at this call. Any thread may call it. */
     public CompletableFuture<Void> confirmed() {
-        if (!peers.isCluster()) {
-            return confirmedLately();
-        }
+        return peers.isCluster() ? afterANewLook() : confirmedLately();
+    }
+
+    private CompletableFuture<Void> afterANewLook() {
         return DONE.thenComposeAsync(
                 _ -> {
                     if (lost.isDone() || app.revoked().isDone()) {
@@ -636,10 +637,10 @@ public final class ServingClaim {
 
     /**
      * P8: it waits briefly for the claim. An ID that is given out without it may reach another gateway before a recovery, and so is in
-     * doubt after that. Any thread may call it.
+     * doubt after that. An earlier look would not do, since a quick recovery may lie in between. Any thread may call it.
      */
     public CompletableFuture<Long> newProducerId() {
-        return confirmedLately()
+        return afterANewLook()
                 // The look that is under way may be as old as the outage, and fail just before the members are back.
                 .exceptionallyCompose(_ -> confirmedLately())
                 .orTimeout(NEW_PRODUCER_WAIT.toMillis(), TimeUnit.MILLISECONDS)
