@@ -143,7 +143,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
 | [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Amended by [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) |
 | [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) | Four faults of a handover between gateways that both run, and a probe that says who reaches the exchange. | Holds |
-| [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, what stays refused, and other people's programs as tests. | Holds |
+| [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, proposals to delete topics, a trial of the guide, and other people's programs as tests. | Holds |
 | [reading-through-the-gateway](reading-through-the-gateway.md) | Receipts in bulk, a second subscriber for backlogs, a group of nodes that is down, and where the gateway's CPU goes. | Holds |
 | [the-gateway-in-the-simulator](the-gateway-in-the-simulator.md) | A class loader turns the gateway's clocks, timers and chance to the simulator's. | Holds |
 | [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |

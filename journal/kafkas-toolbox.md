@@ -53,7 +53,7 @@ Keys, headers, timestamps and partitions arrived unchanged.
 All four passed at their first run, in 30 to 36 s each. Connect's sources and MirrorMaker are given `enable.idempotence=true`, as the guide says.
 
 librdkafka 2.14.1's own suite was run once in quick mode, against four nodes and a gateway with `--auto-create-topics 4`, and against one Kafka 4.4 broker. Tests of authentication, mocks and speed were left out, and it was built without TLS.
-Of the 77 that pass on Kafka, 12 do nothing in that mode. **Of the other 65, 60 pass here.** `tools/kafka-programs librdkafka` now builds version 2.14.2 from its source, and runs them. Its list was made anew against Kafka, and again came to 65.
+Of the 77 that pass on Kafka, 12 do nothing in that mode. **Of the other 65, 60 pass here.** `tools/kafka-programs librdkafka` now builds version 2.14.2 from its source, and runs them. Its list was made anew against Kafka, and again came to 65. Against seven nodes and two gateways, 61 passed, and 0059 was among them.
 
 | Test | Why it fails |
 |---|---|
