@@ -48,14 +48,16 @@ The first draft had five holes, all found on paper.
 | New keys for the app raise the same doubt, and no recovery keeps the old keys' slices out. | A further note in the claim rules the search out then. |
 | A lost run makes a batch look out of order, at which librdkafka stops for good. | It gets the error for an unknown outcome, as before. |
 
-**What it cannot tell apart.** If a lost write has passed an ID on, and the next producer's records equal this one's in key, value, headers and timestamp, then this one's batch is acknowledged for those. That takes a recovery that has lost certified writes.
+**A sixth hole was at first let stand, and a review refused that.** If a lost write has passed an ID on, and the next producer's records equal this one's, then this one's batch was acknowledged for those.
+So after a change of gateways, a batch whose numbers are used is taken for a retry only if those are certainly its run's. That alone would fail whatever was logged and not yet acknowledged when the outage began.
+A run that has logged 16 batches therefore keeps its ID for good, and the claim says so. At most four of a partition's eight IDs are kept. Short-lived producers still share one, so a start takes little more of the budget than before.
 
 **What is left.** Batches fail as before if another group holds the topic, if the app may not read it, if it has trimmed part of that time, or if the search takes over a minute or a sixteenth of the heap. With 2 GiB that is 1.7 million records in all.
-kafkajs is not searched for, since its retries have other timestamps.
+They also fail if the gateway was replaced while a logged batch was unacknowledged, under a run that does not keep its ID. kafkajs is not searched for, since its retries have other timestamps.
 
-**Tests.** `RecoveredTopicTest`. No test reaches the stop of the second row, because restoring whole folders cannot bring one partition's branch back and keep the claim's. None covers the last two rows.
+**Tests.** `RecoveredTopicTest`. The second row is in `RecoveryGateTest`, because restoring whole folders cannot bring one partition's branch back and keep the claim's.
 
-**Cost.** None before a recovery. After one, each gateway writes its claim once before its idempotent producers go on, and reads the partitions in which one is in doubt.
+**Cost.** A busy run takes one more entry in the claim, for which nothing waits. After a recovery, each gateway writes its claim once before its idempotent producers go on, and reads the partitions in which one is in doubt.
 
 **A new producer in doubt.** One run of `LostRunsTest` failed the batch of a producer that had got its ID after the recovery. That whole test took 13 s, so most likely the claim was still valid from before the outage when the ID was given out, and lapsed just afterwards.
 An ID now waits for a new look at the claim, which costs a producer's start one round trip.

@@ -75,7 +75,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.thread = thread;
         this.idle = idle;
         this.recoveredLogs = new RecoveredLogs(app, claim, thread, idle);
-        this.ids = new SharedIds(app, claim, recoveredLogs, thread, idle);
+        this.ids = new SharedIds(app, claim, recoveredLogs.gate, thread, idle);
         this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis);
         claim.handover().whenEntriesAreLost(stored::restateAll);
         this.marks = new Marks(

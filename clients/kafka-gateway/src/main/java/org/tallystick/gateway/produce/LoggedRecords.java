@@ -44,7 +44,7 @@ final class LoggedRecords {
                                 != records.hashes().get(index));
     }
 
-    private int countUsedNumbers(PlacedRecords records) {
+    int countUsedNumbers(PlacedRecords records) {
         Numbers numbers = byId.get(records.id());
         return numbers == null
                 ? 0

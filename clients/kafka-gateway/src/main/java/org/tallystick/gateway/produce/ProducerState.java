@@ -32,12 +32,15 @@ final class ProducerState {
     /** Kafka's numbers have 31 bits, and a successor finds a batch's position from the start of its run. */
     private static final long MAX_RUN_RECORDS = 1 << 29;
 
+    /** A run that has lasted so long is likely to have a batch under way when an outage begins. */
+    private static final int BATCHES_TO_KEEP_AN_ID = 16;
+
     /** What the states of one app share. */
     interface Runs {
         /**
          * Completes once it is certified.
          *
-         * @param lateUpTo 0 for a new run, or one that is no longer contested. Otherwise see {@link SequenceRun#onSendingLate}
+         * @param lateUpTo 0 for a new run, or one that is no longer contested or now keeps its ID. Otherwise see {@link SequenceRun#onSendingLate}
          */
         CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo);
 
@@ -405,7 +408,10 @@ final class ProducerState {
         return new RecoveredLogs.Stretch(partition, ids.firstUseMillis(arrivedAtMillis, last));
     }
 
-    /** P4: each record must either be absent from the partition, or lie under the very number that it is given. */
+    /**
+     * P4: each record must either be absent from the partition, or lie under the very number that it is given. P1: that number must
+     * certainly be this run's, or the batch could be acknowledged for another producer's equal records.
+     */
     private CompletableFuture<BatchOutcome> sendUnlessLoggedElsewhere(
             SequenceRun run, PinnedBatch pinned, IncomingBatch batch) {
         DoubtedBatches inDoubt = doubtLeftToSearches();
@@ -413,15 +419,17 @@ final class ProducerState {
             return pinned.send();
         }
         var placed = PlacedRecords.of(run.id, pinned.firstSequence(), pinned.contents());
+        boolean mayBeAnothers = inDoubt.doubt.hasLostHolder() && run.mayHaveEndedUnseen();
         if (searchedFor(inDoubt, batch)
                 .filter(logged -> !logged.wouldBeDoubledBy(placed) && !logged.conflictsWith(placed))
+                .filter(logged -> !mayBeAnothers || logged.countUsedNumbers(placed) == 0)
                 .isEmpty()) {
             inDoubt.isBeyondSearch = true;
             inDoubt.requireNew(batch, arrivedAtMillis);
             return pinned.send();
         }
         CompletableFuture<BatchOutcome> sent = pinned.send();
-        stored.recoveredLogs().onSent(stretchInDoubt(), placed, sent);
+        stored.recoveredLogs().gate.onSent(stretchInDoubt(), placed, sent);
         return sent;
     }
 
@@ -689,6 +697,7 @@ final class ProducerState {
                         if (!outcome.receipts().isEmpty()
                                 && ids.isOwn(outcome.receipts().getLast())) {
                             run.onOwnSliceLogged();
+                            keepIdIfBusy(run);
                             isInherited = false;
                             loggedAsNewAtMillis = Math.max(loggedAsNewAtMillis, newAtMillis);
                             if (doubted != null && from == 0 && newAtMillis > doubted.doubt.sinceMillis()) {
@@ -714,6 +723,18 @@ final class ProducerState {
         run.onSent(end, receipts);
         settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
         return receipts;
+    }
+
+    /** Nothing waits for the write. A successor that does not find it only knows less. */
+    private void keepIdIfBusy(SequenceRun run) {
+        if (++run.ownBatches == BATCHES_TO_KEEP_AN_ID
+                && !run.keepsItsId
+                && run.isOpen()
+                && !run.isEnding()
+                && ids.maySpare(partition, run)) {
+            run.keepsItsId = true;
+            var _ = storeNew(run);
+        }
     }
 
     /** P1: trimmed numbers may have been a successor's. A batch that has no mark to write has not looked for one yet. */

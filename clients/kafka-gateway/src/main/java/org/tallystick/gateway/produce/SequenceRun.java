@@ -23,6 +23,17 @@ final class SequenceRun {
     /** The ID of the last doubt after a recovery that its producer was past when it began, or 0. See {@link DoubtedBatches}. */
     long passedDoubt;
 
+    /** Whether its ID is never passed on. Otherwise a write that a recovery has lost may have ended it. */
+    boolean keepsItsId;
+
+    /** How many batches this process has logged under it. */
+    int ownBatches;
+
+    private final boolean isBegunHere;
+
+    /** If so, any end that it has was set by this process, and says nothing of the numbers that were used before. */
+    private boolean wasOpenHere;
+
     private long endPosition = OPEN;
     private long sentUpTo;
 
@@ -53,6 +64,7 @@ final class SequenceRun {
         this.firstSequence = firstSequence;
         this.sentUpTo = firstPosition;
         this.isOwn = isOwn;
+        this.isBegunHere = isOwn;
         this.tries = new Tries(firstPosition, isOwn);
     }
 
@@ -90,6 +102,11 @@ final class SequenceRun {
     /** If not, a slice that this process does not await may yet be logged, and only the log knows where the run stands. */
     boolean isCertain() {
         return isOwn && !hasFailed;
+    }
+
+    /** Whether its numbers may hold another producer's records, if the last writes of an earlier gateway are lost. */
+    boolean mayHaveEndedUnseen() {
+        return (isOpen() || wasOpenHere) && !isBegunHere && !keepsItsId;
     }
 
     /** @param nextSequence of its ID */
@@ -139,6 +156,7 @@ final class SequenceRun {
 
     /** @param outcome completes on the owning thread */
     void onSent(long upToPosition, CompletableFuture<?> outcome) {
+        wasOpenHere |= isOpen();
         boolean isNew = upToPosition > sentUpTo;
         sentUpTo = Math.max(sentUpTo, upToPosition);
         settled = CompletableFuture.allOf(settled, outcome.handle((_, error) -> hasFailed |= error != null && isNew));

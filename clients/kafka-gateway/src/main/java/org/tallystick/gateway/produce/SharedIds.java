@@ -76,7 +76,11 @@ final class SharedIds {
         }
 
         boolean isUsable() {
-            return holder == null || (holder.isCertain() && !differsFromTheLog);
+            return holder == null || (holder.isCertain() && !differsFromTheLog && !isKept());
+        }
+
+        boolean isKept() {
+            return holder != null && holder.keepsItsId;
         }
 
         /** An ID that nobody has taken yet goes to anyone, which saves a row. */
@@ -178,6 +182,9 @@ final class SharedIds {
         slot.takenAt = ++runsBegun;
         return slot.takers
                 .then(() -> {
+                    if (slot.isKept()) {
+                        return beginRun(partition, position, isNewcomer, begin);
+                    }
                     SequenceRun last = slot.holder;
                     CompletableFuture<Void> free = last == null
                             ? CompletableFuture.completedFuture(null)
@@ -212,6 +219,13 @@ final class SharedIds {
                         ? CompletableFuture.completedFuture(-1L)
                         : CompletableFuture.failedFuture(error))
                 .thenAccept(next -> slot.differsFromTheLog = next != last.sequenceAt(last.sentUpTo()));
+    }
+
+    /** Whether the run may keep its ID for good. Half of a partition's IDs remain for all other producers. */
+    boolean maySpare(TopicPartition partition, SequenceRun run) {
+        List<Slot> all = slots.getOrDefault(partition, List.of());
+        return all.stream().noneMatch(slot -> slot.id.equals(run.id))
+                || all.stream().filter(Slot::isKept).count() < IDS_PER_PARTITION / 2;
     }
 
     private Slot choose(TopicPartition partition, boolean isNewcomer) {

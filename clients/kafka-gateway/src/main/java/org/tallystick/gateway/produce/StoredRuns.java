@@ -29,6 +29,9 @@ final class StoredRuns {
     /** With more, restatements would leave little room for anything else. A gateway can inherit that many, but never admits them. */
     private static final int MAX_PRODUCERS = HandoverLog.MAX_ENTRIES * 5 / 8;
 
+    private static final int CONTESTED = 1;
+    private static final int KEEPS_ITS_ID = 2;
+
     /** One producer in one partition. */
     record Pair(long producerId, TopicPartition partition) {}
 
@@ -128,7 +131,7 @@ final class StoredRuns {
                 .i64(run.firstPosition)
                 .i64(run.firstSequence)
                 .i64(lateUpTo)
-                .bool(run.isContested())
+                .u8((run.isContested() ? CONTESTED : 0) | (run.keepsItsId ? KEEPS_ITS_ID : 0))
                 .bool(run.tries.isMarked)
                 .i64(run.passedDoubt);
     }
@@ -149,7 +152,9 @@ final class StoredRuns {
             while (in.remaining() > 0) {
                 var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
                 long lateUpTo = in.i64();
-                run.setContested(in.bool());
+                int flags = in.u8();
+                run.setContested((flags & CONTESTED) != 0);
+                run.keepsItsId = (flags & KEEPS_ITS_ID) != 0;
                 run.tries.isMarked = in.bool();
                 run.passedDoubt = in.i64();
                 var place = new Place(run.id, key.partition);
@@ -183,12 +188,13 @@ final class StoredRuns {
             long lateUpTo) {
         SequenceRun holder = holders.get(place);
         if (holder != null
-                && (lateUpTo > 0 || holder.isContested())
+                && (lateUpTo > 0 || holder.isContested() || run.keepsItsId)
                 && stored != null
                 && stored.epoch == epoch
                 && stored.lateUpTo.lastEntry().getKey().equals(holder)
                 && holder.firstSequence == run.firstSequence) {
             holder.setContested(run.isContested());
+            holder.keepsItsId |= run.keepsItsId;
             return holder;
         }
         // An ID is passed on only when all before is acknowledged, so the earlier run ends just where this one begins.

@@ -45,6 +45,7 @@ class RecoveredTopicTest {
     private GatewayRig rig;
     private Path app;
     private TallyProcess gateway;
+    private String software = "apache-kafka-java";
 
     @BeforeEach
     void start() throws IOException {
@@ -110,9 +111,42 @@ class RecoveredTopicTest {
         assertThat(produce(3, 0, 0, "cut anew", "lost run")).isEqualTo("UNKNOWN_SERVER_ERROR");
         assertThat(produce(4, 0, 1, "under a used number")).isEqualTo("UNKNOWN_SERVER_ERROR");
         assertThat(produce(4, 0, 2, "would overtake it")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        software = "librdkafka";
+        assertThat(produce(1, 0, 9, "follows a lost run")).isEqualTo("UNKNOWN_SERVER_ERROR");
         assertThat(rig.log("orders"))
                 .map(Message::text)
                 .containsExactly("kept", "holds the ID", "lost run", "took it over", "next");
+    }
+
+    /** The first producer has been busy, so the claim says that its ID is never passed on. */
+    @Test
+    void aBatchIsNotAcknowledgedForAnEqualOneOfAProducerThatMayHaveTakenItsIdOver() throws Exception {
+        for (int n = 0; n < 20; n++) {
+            assertThat(produce(1, 0, n, "busy " + n)).isEqualTo(Integer.toString(n));
+        }
+        assertThat(produce(2, 0, 0, "holds another ID")).isEqualTo("20");
+        gateway.close();
+        PublisherId held = rig.log("orders").getLast().publisher();
+        assertThat(held).isNotEqualTo(rig.log("orders").getFirst().publisher());
+        logUnderALostRun("pay 100", held.instance(), held.expiresAtMillis());
+        backUp(rig);
+        restoreAndRecover(rig);
+        startGateway();
+
+        assertThat(produce(2, 0, 1, "pay 100")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produce(1, 0, 19, "busy 19")).isEqualTo("19");
+        assertThat(rig.log("orders")).hasSize(22);
+    }
+
+    @Test
+    void noSearchSparesAProducerAfterTheAppHasGotNewKeys() throws Exception {
+        assertThat(produce(1, 0, 0, "a")).isEqualTo("0");
+        gateway.close();
+        Files.delete(app);
+        app = rig.newProfile(1, "app");
+        startGateway();
+
+        assertThat(produce(1, 0, 1, "a liar may hold it")).isEqualTo("UNKNOWN_SERVER_ERROR");
     }
 
     @Test
@@ -174,7 +208,7 @@ class RecoveredTopicTest {
 
     private String produce(long producer, int epoch, int sequence, String... values) throws IOException {
         try (var client = new RawKafkaClient(port)) {
-            client.introduceAs("apache-kafka-java");
+            client.introduceAs(software);
             return client.produceUntilSettled(
                     "orders", 0, RawKafkaClient.records(Compression.NONE, producer, epoch, sequence, values));
         }
