@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntToLongFunction;
 import org.tallystick.transport.TransportException.Reason;
 
@@ -12,7 +13,15 @@ import org.tallystick.transport.TransportException.Reason;
  * member may have thousands. Each member has its own budget, so that it can push out only its own connections. Thread-safe.
  */
 final class BacklogBudgets {
+    /** Wide windows may take this part of a budget, so they push nobody out. */
+    private static final int PARTS_FOR_WIDE_WINDOWS = 8;
+
+    private static final int MAX_WIDE_WINDOWS = 8;
+
     static final class Budget {
+        /** See {@link SendWindow}. */
+        final Semaphore wideWindows;
+
         /** The first has gone longest without taking anything. */
         private final LinkedHashMap<Connection, Long> bytesByConnection = new LinkedHashMap<>();
 
@@ -21,6 +30,9 @@ final class BacklogBudgets {
 
         private Budget(long maxBytes) {
             this.maxBytes = maxBytes;
+            long fitting =
+                    maxBytes / PARTS_FOR_WIDE_WINDOWS / (SendWindow.WIDE_UNSENT_BYTES + SendWindow.WIDE_WRITABLE_BYTES);
+            wideWindows = new Semaphore((int) Math.min(fitting, MAX_WIDE_WINDOWS));
         }
 
         /**

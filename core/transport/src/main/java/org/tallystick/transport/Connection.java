@@ -1,6 +1,9 @@
 package org.tallystick.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
@@ -18,6 +21,7 @@ public final class Connection {
 
     final Channel channel;
     final LinkLimits limits;
+    volatile int writableBytes;
 
     /** Only an accepted connection has them. */
     @Nullable
@@ -43,6 +47,7 @@ public final class Connection {
         this.channel = channel;
         this.loop = loop;
         this.limits = limits;
+        writableBytes = limits.writableBytes();
     }
 
     /** Known once the connection has opened. */
@@ -88,7 +93,7 @@ public final class Connection {
 
     /** False while much is waiting to be sent. {@link ConnectionHandler#onWritable} follows. */
     public boolean isWritable() {
-        return isOpen && queuedBytes <= limits.writableBytes();
+        return isOpen && queuedBytes <= writableBytes;
     }
 
     /** What has been sent but not yet taken by the operating system. */
@@ -286,13 +291,35 @@ public final class Connection {
             whenWritten.run();
             whenWritten = null;
         }
-        if (after <= limits.writableBytes() && after + bytes > limits.writableBytes()) {
-            loop.execute(() -> {
-                if (isOpen && handler != null) {
-                    handler.onWritable(this);
-                }
-            });
-            loop.stayAwake();
+        if (after <= writableBytes && after + bytes > writableBytes) {
+            tellWritable();
         }
+    }
+
+    /** See {@link SendWindow}. */
+    void setWide(boolean isWide) {
+        boolean wasWritable = isWritable();
+        writableBytes = Math.max(limits.writableBytes(), isWide ? SendWindow.WIDE_WRITABLE_BYTES : 0);
+        if (channel instanceof EpollSocketChannel) {
+            setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, isWide ? SendWindow.WIDE_UNSENT_BYTES : Transport.MAX_UNSENT_BYTES);
+        }
+        if (!wasWritable && isWritable()) {
+            tellWritable();
+        }
+    }
+
+    <T> void setOption(ChannelOption<T> option, T value) {
+        if (channel.isOpen()) {
+            channel.config().setOption(option, value);
+        }
+    }
+
+    private void tellWritable() {
+        loop.execute(() -> {
+            if (isOpen && handler != null) {
+                handler.onWritable(this);
+            }
+        });
+        loop.stayAwake();
     }
 }

@@ -1,6 +1,7 @@
 package org.tallystick.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
@@ -27,6 +28,9 @@ final class FrameWriter {
 
     private final Connection connection;
     private final SSLEngine engine;
+
+    /** Null until the socket has been full. */
+    private @Nullable SendWindow window;
 
     /** Where there is one, it is written to directly. Only what it does not take goes through Netty's queue. */
     private final @Nullable Socket socket;
@@ -80,7 +84,7 @@ final class FrameWriter {
         }
         if (budget != null && (holds || isCharged)) {
             long bytes = unfinishedBytes
-                    + Math.min(connection.queuedBytes(), connection.limits.writableBytes())
+                    + Math.min(connection.queuedBytes(), connection.writableBytes)
                     + (backlog == null ? 0 : (long) FRAME_OVERHEAD_BYTES * backlog.size());
             budget.set(connection, holds ? bytes : 0, hasMoved);
             isCharged = holds;
@@ -118,6 +122,9 @@ final class FrameWriter {
         isBroken = true;
         backlog = null;
         charge();
+        if (window != null) {
+            window.release();
+        }
     }
 
     /** Returns false if the socket filled up before all of the frame was taken. */
@@ -182,7 +189,7 @@ final class FrameWriter {
             if (encrypted.hasRemaining()) {
                 transmitLater(encrypted, frameBytes);
             } else {
-                connection.onWritten(frameBytes);
+                onWritten(frameBytes);
             }
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             // Whatever it was, such as a lack of direct memory, the loop's other connections must still be written to.
@@ -197,7 +204,7 @@ final class FrameWriter {
         int bytes = encrypted.remaining();
         var written = channel.writeAndFlush(channel.alloc().directBuffer(bytes).writeBytes(encrypted));
         if (written.isSuccess()) {
-            connection.onWritten(frameBytes);
+            onWritten(frameBytes);
             return;
         }
         unfinishedWrites++;
@@ -207,14 +214,45 @@ final class FrameWriter {
             unfinishedWrites--;
             unfinishedBytes -= bytes;
             if (done.isSuccess()) {
-                connection.onWritten(frameBytes);
+                onWritten(frameBytes);
                 hasMoved = true;
+                widenIfFast();
                 writeBacklog();
                 charge();
             } else {
                 breakOn(done.cause());
             }
         }));
+    }
+
+    private void onWritten(int frameBytes) {
+        connection.onWritten(frameBytes);
+        if (window != null && window.onWritten(frameBytes)) {
+            connection.setOption(ChannelOption.SO_LINGER, -1);
+        }
+    }
+
+    private void widenIfFast() {
+        if (budget != null && !isBroken) {
+            window = window == null ? new SendWindow() : window;
+            if (window.widens(budget.wideWindows, System.nanoTime() / 1000)) {
+                // Closing gives the place back, so it must drop what the kernel holds.
+                connection.setOption(ChannelOption.SO_LINGER, 0);
+                connection.setWide(true);
+                narrowOnceSlow(window);
+            }
+        }
+    }
+
+    private void narrowOnceSlow(SendWindow wide) {
+        Runnable look = () -> {
+            if (wide.staysWide()) {
+                narrowOnceSlow(wide);
+            } else {
+                connection.setWide(false);
+            }
+        };
+        connection.loop().schedule(look, SendWindow.PERIOD_MICROS);
     }
 
     private void writeBacklog() {

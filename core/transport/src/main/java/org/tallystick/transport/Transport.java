@@ -59,7 +59,7 @@ public final class Transport implements AutoCloseable {
      * What the kernel may hold for a caller that does not read. By itself it takes 4 MiB for each, which no budget sees (P9). What is
      * on its way does not count, so a distant reader is as fast as before.
      */
-    private static final long MAX_UNSENT_BYTES = 32 * Limits.KIB;
+    static final long MAX_UNSENT_BYTES = 32 * Limits.KIB;
     /** NIO can only bound the whole buffer. */
     private static final int SEND_BUFFER_BYTES = 128 * Limits.KIB;
 
