@@ -85,7 +85,7 @@ final class BackupUpdate {
                     .isPresent()) {
                 records.add(new JournalRecord.Skipped(start));
             }
-        } else if (store.localLog().branch(partition).enacted().givesUp(stored.certificate())) {
+        } else if (store.localLog().enactedRecovery().givesUp(stored.certificate())) {
             return;
         } else if (trimPoint.height() > head) {
             records.add(new JournalRecord.Skipped(start));

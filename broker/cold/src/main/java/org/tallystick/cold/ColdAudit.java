@@ -79,8 +79,9 @@ final class ColdAudit {
         LogBranch branch = parts.store().localLog().branch(partition);
         // A restored folder may be on a branch that a recovery gave up, whose trim point says nothing about the true
         // log.
+        int known = parts.store().localLog().enactedRecovery().number();
         Predicate<SegmentName> isJudged =
-                name -> branch.isKept() && name.recovery() <= branch.enacted().number();
+                name -> branch.isKept() && branch.enacted().number() == known && name.recovery() <= known;
         // A quiet log may never reach the heights of a branch that it gave up. Its own later batches are never older
         // than its trim point.
         Predicate<SegmentName> isExpired = isJudged.and(name -> name.lastHeight() <= trimmed

@@ -79,7 +79,7 @@ public final class ColdHistory implements AutoCloseable {
     public Optional<LogStart> startGiven(LogStart peers) {
         int partition = peers.trim().partition();
         Store store = parts.store();
-        if (store.localLog().branch(partition).enacted().number() == 0
+        if (store.localLog().enactedRecovery().number() == 0
                 || peers.snapshot().height() <= store.startHeight(partition)) {
             return Optional.empty();
         }

@@ -196,6 +196,22 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aLogThatASecondRecoveryGaveUpDeletesNothingByItsTrimPoint() {
+        grow(2, Retention.DEFAULT);
+        log.recover();
+        grow(2, Retention.DEFAULT);
+        List<String> segments = objects.segments();
+
+        log.checkpoint(new Retention(Retention.UNLIMITED, 500_000));
+        log.beLeftAstrayBy(2);
+        node.follow();
+        node.pass(KEEP_MILLIS);
+
+        assertThat(node.store.startHeight(PARTITION)).isGreaterThan(900);
+        assertThat(objects.segments()).containsAll(segments);
+    }
+
+    @Test
     void aPeerMovesARestoredFoldersStartNoFurtherThanItsStoreHasBeenTrimmed() throws IOException {
         grow(5, Retention.DEFAULT);
         log.recover();

@@ -301,7 +301,9 @@ public final class Connection {
         boolean wasWritable = isWritable();
         writableBytes = Math.max(limits.writableBytes(), isWide ? SendWindow.WIDE_WRITABLE_BYTES : 0);
         if (channel instanceof EpollSocketChannel) {
-            setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, isWide ? SendWindow.WIDE_UNSENT_BYTES : Transport.MAX_UNSENT_BYTES);
+            setOption(
+                    EpollChannelOption.TCP_NOTSENT_LOWAT,
+                    isWide ? SendWindow.WIDE_UNSENT_BYTES : Transport.MAX_UNSENT_BYTES);
         }
         if (!wasWritable && isWritable()) {
             tellWritable();

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.archive.TrimState;
@@ -57,6 +58,11 @@ public final class LocalLog implements TrimState {
 
     public LogBranch branch(int partition) {
         return storeState.branch(partition);
+    }
+
+    /** The last that the node knows. A log which that has given up has an earlier one as its {@link #branch}. */
+    public RecoveryBases enactedRecovery() {
+        return storeState.enactedRecovery();
     }
 
     /** See {@link StoreState#atNextCheckpoint}. */
