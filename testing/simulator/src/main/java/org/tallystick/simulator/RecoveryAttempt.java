@@ -75,9 +75,14 @@ final class RecoveryAttempt {
     }
 
     void report(SimulatedMachine machine) {
-        world.trace(machine, () -> "reports for recovery " + number);
         machine.storage().keep(roster());
         machine.updateFromColdHistory(false);
+        reportAsItIs(machine);
+    }
+
+    /** As if its object store were down, and the operator overlooked the note. */
+    void reportAsItIs(SimulatedMachine machine) {
+        world.trace(machine, () -> "reports for recovery " + number);
         long nowMillis = machine.clock().dateMillis();
         int member = machine.member();
         reports.put(
@@ -343,6 +348,7 @@ final class RecoveryAttempt {
         // The approvals are by the latest keys, so every operator needs that roster, and not only the first after a
         // change.
         machine.storage().keep(roster());
+        machine.updateFromColdHistory(false);
         if (!machine.isHonest()) {
             try {
                 machine.whileStopped(this::enactOn);

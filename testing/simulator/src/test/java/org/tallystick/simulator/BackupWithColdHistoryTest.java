@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     private final List<String> sent = new ArrayList<>();
     private final Map<SimulatedMachine, SimulatedStorage.Backup> backups = new HashMap<>();
     private int backedUp;
+    private BiConsumer<RecoveryAttempt, SimulatedMachine> reporting = RecoveryAttempt::report;
     private int messageBytes = 4000;
     private Topic topic = boundedTopic("bounded");
     private final int partition = topic.partitionId(0);
@@ -97,6 +99,17 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
 
         publishAndCool(1);
         assertThat(readOnlyAt(INSURER).nextOffset(0)).isGreaterThan(expired);
+    }
+
+    @Test
+    void enactingMakesUpForReportsThatWereMadeWithoutTheStores() {
+        publishAndCool(RETAINED_MESSAGES / 2);
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), backedUp));
+        reporting = RecoveryAttempt::reportAsItIs;
+
+        recover(all.subList(0, 3), all, RecoveryAttempt::supplyNothing);
+
+        assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
     }
 
     @Test
@@ -286,7 +299,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
                 .forEach(machine -> machine.storage().loseAll());
         var attempt = new RecoveryAttempt(exchange, 1);
         beforeReports.accept(attempt);
-        takingPart.forEach(attempt::report);
+        takingPart.forEach(machine -> reporting.accept(attempt, machine));
         assertThat(attempt.plan(true)).isTrue();
         takingPart.forEach(attempt::enact);
         attempt.onEnactedEverywhere();

@@ -201,6 +201,7 @@ public final class NodeRecovery {
 
     public Enacted enact() throws IOException {
         RecoveryFolder.Approved approved = folder.approved();
+        updateFromColdHistory();
         return onStoppedNode(replica -> {
             RecoveryPlan plan = approved.recovery().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
@@ -241,7 +242,7 @@ public final class NodeRecovery {
                 (store, _) -> step.takeOn(new StoppedReplica(seat, stateOf.apply(store), journalOf(store), store)));
     }
 
-    /** A backup's cold history has been trimmed since. */
+    /** A backup's cold history has been trimmed since. Each step does this, as the store may have been down for an earlier one. */
     private void updateFromColdHistory() throws IOException {
         if (config.cold() != null && Files.exists(config.dataFolder())) {
             var _ = onDataFolder((store, cold) -> {

@@ -85,7 +85,7 @@ public final class SimulatedMachine {
     }
 
     /**
-     * What reporting and supplying do first.
+     * What each step of a recovery does first.
      *
      * @param needsAllHistory if not, only the operator of a restored folder waits for an object store that is down
      */
