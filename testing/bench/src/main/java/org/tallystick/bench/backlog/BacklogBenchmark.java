@@ -15,6 +15,7 @@ import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
@@ -63,14 +64,16 @@ public final class BacklogBenchmark {
         if (!coldSettings.isEmpty()) {
             LocalColdStores.addTo(exchange, coldSettings);
         }
+        List<Credential> publishers = BacklogWriter.newPublishers(exchange);
         double writeSeconds = 0;
         var cooling = new ArrayList<BacklogCooling.Cost>();
         for (int day = 0; day < days; day++) {
             System.err.printf("Writing %,d messages%n", messagesADay);
             long began = System.nanoTime();
-            BacklogWriter.write(exchange, partitions, messagesADay);
+            BacklogWriter.write(exchange, publishers, partitions, messagesADay);
             writeSeconds += (System.nanoTime() - began) / 1e9;
             if (!coldSettings.isEmpty()) {
+                BacklogWriter.checkpoint(exchange, publishers);
                 cooling.add(BacklogCooling.run(exchange, messagesADay * BacklogWriter.MESSAGE_BYTES));
             }
         }

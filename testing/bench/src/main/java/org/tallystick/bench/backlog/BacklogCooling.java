@@ -27,7 +27,6 @@ public final class BacklogCooling {
 
     static Cost run(ExchangeFolder exchange, long payloadBytes) throws IOException, InterruptedException {
         System.err.println("Moving it to cold history");
-        BacklogWriter.checkpoint(exchange);
         long released = 0;
         double cpuSeconds = 0;
         int seconds = 0;

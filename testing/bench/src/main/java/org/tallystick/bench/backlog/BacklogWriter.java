@@ -76,15 +76,11 @@ final class BacklogWriter {
     private final ChainHead[] heads;
     private final long[][] sequences;
 
-    private BacklogWriter(ExchangeFolder exchange, Store store, int partitions) {
+    private BacklogWriter(ExchangeFolder exchange, Store store, List<Credential> credentials, int partitions) {
         this.store = store;
         roster = exchange.roster();
         signers = IntStream.range(0, roster.group(0).quorum())
                 .mapToObj(member -> KeyFile.read(exchange.keyFile(member)).signing())
-                .toList();
-        List<Credential> credentials = IntStream.range(0, PUBLISHERS_PER_PARTITION)
-                .mapToObj(i ->
-                        exchange.issue(i % exchange.size(), "publisher-" + i).credential())
                 .toList();
         publishers = credentials.stream()
                 .map(credential -> new PublisherId(credential.app(), 0))
@@ -99,14 +95,21 @@ final class BacklogWriter {
         sequences = new long[partitions + 1][PUBLISHERS_PER_PARTITION];
     }
 
+    static List<Credential> newPublishers(ExchangeFolder exchange) {
+        return IntStream.range(0, PUBLISHERS_PER_PARTITION)
+                .mapToObj(i ->
+                        exchange.issue(i % exchange.size(), "publisher-" + i).credential())
+                .toList();
+    }
+
     /** It goes on from what the folder holds. */
-    static void write(ExchangeFolder exchange, int partitions, long messages) {
+    static void write(ExchangeFolder exchange, List<Credential> credentials, int partitions, long messages) {
         Consumer<String> notes = System.err::println;
         // This writes as fast as it can, which a store would take for overload and leave the sorting for later.
         StoreOptions options = StoreOptions.DEFAULT.with(KeepPolicy.NEVER);
         try (Store store = DataFolder.open(
                 exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), options, disk -> disk, notes)) {
-            var writer = new BacklogWriter(exchange, store, partitions);
+            var writer = new BacklogWriter(exchange, store, credentials, partitions);
             List<RecoveredPartition> earlier = store.recovered().partitions();
             earlier.forEach(writer::goOnAfter);
             if (earlier.isEmpty()) {
@@ -138,10 +141,10 @@ final class BacklogWriter {
     }
 
     /** Ends each partition with a checkpoint, since what follows the last one stays on the disk. */
-    static void checkpoint(ExchangeFolder exchange) {
+    static void checkpoint(ExchangeFolder exchange, List<Credential> credentials) {
         Consumer<String> notes = System.err::println;
         try (Store store = DataFolder.open(exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), notes)) {
-            var writer = new BacklogWriter(exchange, store, 0);
+            var writer = new BacklogWriter(exchange, store, credentials, 0);
             for (RecoveredPartition log : store.recovered().partitions()) {
                 ChainHead head = log.certified();
                 if (head != null && log.summary() != null && log.partition() != Catalog.GOVERNANCE_PARTITION) {
