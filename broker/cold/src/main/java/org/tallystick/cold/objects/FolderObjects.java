@@ -34,7 +34,9 @@ public final class FolderObjects implements ObjectStore {
         // One name for the folder, so that crashes leave one draft at most.
         Path draft = folder.resolve(DRAFT_SUFFIX);
         synchronized (draftLocks.get(Math.floorMod(folder.hashCode(), draftLocks.size()))) {
-            Files.write(draft, bytes);
+            try (var out = Files.newOutputStream(draft)) {
+                ObjectBytes.write(out, bytes);
+            }
             sync(draft);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         }

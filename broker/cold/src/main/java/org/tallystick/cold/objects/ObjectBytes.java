@@ -2,6 +2,7 @@ package org.tallystick.cold.objects;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import org.tallystick.ledger.log.Limits;
 
 final class ObjectBytes {
@@ -9,6 +10,13 @@ final class ObjectBytes {
     private static final int STEP_BYTES = 256 * Limits.KIB;
 
     private ObjectBytes() {}
+
+    /** The JDK's own steps are of 8 KiB. */
+    static void write(OutputStream out, byte[] bytes) throws IOException {
+        for (int at = 0; at < bytes.length; at += STEP_BYTES) {
+            out.write(bytes, at, Math.min(STEP_BYTES, bytes.length - at));
+        }
+    }
 
     /** A stream that ends early has failed, and says nothing about the object. */
     static byte[] read(InputStream in, int length) throws IOException {

@@ -75,6 +75,8 @@ public final class BacklogBenchmark {
             if (!coldSettings.isEmpty()) {
                 BacklogWriter.checkpoint(exchange, publishers);
                 cooling.add(BacklogCooling.run(exchange, messagesADay * BacklogWriter.MESSAGE_BYTES));
+                System.err.printf(
+                        "That took %.2f CPU seconds a GB%n", cooling.getLast().cpuSecondsPerGb());
             }
         }
         double diskMb = MachineSize.diskUsageMb(data);
@@ -96,7 +98,7 @@ public final class BacklogBenchmark {
             System.err.println("Reading with a cold page cache");
             MachineCeilings.evictFromPageCache(data);
             BacklogReader.Pass cold = reader.read("cold", messages);
-            System.err.println("Reading again");
+            System.err.printf("That was %.0f MB/s. Reading again%n", cold.mbPerSecond());
             double cpuBefore = ProcessUsage.of(pid).orElseThrow().cpuSeconds();
             BacklogReader.Pass warm = reader.read("warm", messages);
             double nodeCpu = ProcessUsage.of(pid).orElseThrow().cpuSeconds() - cpuBefore;
