@@ -23,6 +23,10 @@ final class NativeEd25519 {
 
     private final Provider provider;
 
+    /** Finding one anew is slow. Each use begins by giving it a key, which clears all else. */
+    @SuppressWarnings("ThreadLocalUsage") // There is only one instance.
+    private final ThreadLocal<java.security.Signature> engines = ThreadLocal.withInitial(this::newEngine);
+
     private NativeEd25519(Provider provider) {
         this.provider = provider;
     }
@@ -53,15 +57,23 @@ final class NativeEd25519 {
         return KeyFactory.getInstance("Ed25519", provider).generatePrivate(new PKCS8EncodedKeySpec(der));
     }
 
+    private java.security.Signature newEngine() {
+        try {
+            return java.security.Signature.getInstance("Ed25519", provider);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("The provider has Ed25519's keys, but not its signatures", e);
+        }
+    }
+
     byte[] sign(PrivateKey key, byte[] message) throws GeneralSecurityException {
-        var engine = java.security.Signature.getInstance("Ed25519", provider);
+        var engine = engines.get();
         engine.initSign(key);
         engine.update(message);
         return engine.sign();
     }
 
     boolean verify(PublicKey key, byte[] message, byte[] signature) throws GeneralSecurityException {
-        var engine = java.security.Signature.getInstance("Ed25519", provider);
+        var engine = engines.get();
         engine.initVerify(key);
         engine.update(message);
         try {
