@@ -231,7 +231,7 @@ public final class Inspector {
     }
 
     private boolean namesOnlyMembers(Batch batch) {
-        return batch.slices().stream().allMatch(slice -> slice.member() < seat.size());
+        return batch.isCheckpoint() || batch.slices().stream().allMatch(slice -> slice.member() < seat.size());
     }
 
     private void verifyEnvelope(Verifier verifier, int sender, Envelope envelope) throws InvalidProofException {

@@ -26,6 +26,8 @@ public record Content(
 
     private static final int MAX_HEADER_NAME_BYTES = 0xffff;
 
+    private static final Compression[] COMPRESSIONS = Compression.values();
+
     /** The compression, three flags and the number of headers. */
     private static final int FIXED_BYTES = 6;
 
@@ -73,7 +75,7 @@ public record Content(
 
     static Content decode(ByteBuffer record) {
         return ByteReader.decode(record, in -> {
-            Compression compression = in.oneOf(Compression.values());
+            Compression compression = in.oneOf(COMPRESSIONS);
             if (compression == Compression.NONE) {
                 return readBody(in);
             }
