@@ -12,6 +12,7 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.StoredCounters;
+import org.tallystick.consensus.env.LongsByPartition;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -46,6 +47,9 @@ final class JournalState {
     /** By the low bits of the number, in front of the map: a batch comes by five times. */
     private @Nullable PartitionState[] recent = new PartitionState[16];
 
+    /** A copy of each log's trim point, under a lock of its own. The search for space to free asks for thousands a second. */
+    private final LongsByPartition startHeights = new LongsByPartition(0);
+
     private FrameHeader lastFrame;
     private long counter;
     private boolean hasAmnesia;
@@ -67,11 +71,24 @@ final class JournalState {
         image.governance.forEach(this::govern);
         image.partitions.forEach(
                 partition -> partitions.put(partition.partition(), new PartitionState(partition, apps)));
+        partitions.values().forEach(this::copyStartHeight);
         image.openBlocks.forEach(block -> partition(block.partition()).log.onSavedUpTo(block.lastHeight(), block));
     }
 
     FrameHeader lastFrame() {
         return lastFrame;
+    }
+
+    long startHeight(int partition) {
+        synchronized (startHeights) {
+            return startHeights.get(partition);
+        }
+    }
+
+    private void copyStartHeight(PartitionState partition) {
+        synchronized (startHeights) {
+            startHeights.put(partition.id, partition.log.startHeight());
+        }
     }
 
     RecoveryBases enactedRecovery() {
@@ -205,6 +222,7 @@ final class JournalState {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes.
     private void noteTrim(Snapshot startBefore, PartitionState partition) {
+        copyStartHeight(partition);
         Snapshot start = partition.log.summary().start();
         // A snapshot's size leaves out checkpoints, and their space must be reclaimed too. So each batch adds a byte.
         long bytes = start.totalBytes() - startBefore.totalBytes() + start.height() - startBefore.height();

@@ -304,8 +304,7 @@ public final class StoreState implements TrimState {
     /** As of the frames applied so far, which is never ahead of the disk. */
     @Override
     public long startHeight(int partition) {
-        PartitionState known = state.partitions.get(partition);
-        return known == null ? 0 : known.log.startHeight();
+        return state.startHeight(partition);
     }
 
     @Override
