@@ -130,7 +130,8 @@ public record RecoveryBases(
 
     public Base of(int partition) {
         var empty = new Base(partition, 0, 0, new Digest(0, 0, 0, 0));
-        int index = bases.isEmpty() ? -1 : Collections.binarySearch(bases, empty, Comparator.comparingInt(Base::partition));
+        int index =
+                bases.isEmpty() ? -1 : Collections.binarySearch(bases, empty, Comparator.comparingInt(Base::partition));
         return index < 0 ? empty : bases.get(index);
     }
 
