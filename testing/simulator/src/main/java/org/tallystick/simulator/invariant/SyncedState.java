@@ -159,7 +159,12 @@ final class SyncedState {
     private boolean stillCounts(@Nullable Leaf leaf) {
         return leaf != null
                 && (isOfThisRecovery(leaf)
-                        || (leadsTo(enacted.of(leaf.partition()).leaf(), leaf) && !isDoubted(leaf)));
+                        || (leadsTo(enacted.of(leaf.partition()).leaf(), leaf) && !isDoubted(leaf) && !outranksABase(leaf)));
+    }
+
+    /** A lock that an earlier recovery gave up stays so, though the log has kept its batch. */
+    private boolean outranksABase(Leaf leaf) {
+        return enacted.basesAfter(leaf.partition(), leaf.view()).stream().anyMatch(base -> leaf.outranks(base.leaf()));
     }
 
     /** No replica can tell a true proof at such a height from one that retired keys have made up, so the recovery gives up both. */
