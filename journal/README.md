@@ -143,7 +143,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
 | [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Amended by [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) |
 | [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) | Four faults of a handover between gateways that both run, and a probe that says who reaches the exchange. | Holds |
-| [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, what stays refused, and other people's programs as tests. | Holds |
+| [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, proposals to delete topics, a trial of the guide, and other people's programs as tests. | Holds |
 | [reading-through-the-gateway](reading-through-the-gateway.md) | Receipts in bulk, a second subscriber for backlogs, a group of nodes that is down, and where the gateway's CPU goes. | Holds |
 | [the-gateway-in-the-simulator](the-gateway-in-the-simulator.md) | A class loader turns the gateway's clocks, timers and chance to the simulator's. | Holds |
 | [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |
@@ -161,6 +161,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [a-fast-start](a-fast-start.md) | The start cache, and what else makes a command, a node and a gateway start sooner. | Amended by [a-restart-under-load](a-restart-under-load.md) |
 | [a-restart-under-load](a-restart-under-load.md) | Where a restart's CPU goes. The cache now holds native libraries and picocli. Method profiles and other compiler settings lost. | Holds |
 | [warm-jvms-and-one-queue](warm-jvms-and-one-queue.md) | How the tests were made cheaper, and the commands that sweep seeds and compare traces. | Holds |
+| [cheaper-seeds](cheaper-seeds.md) | What a simulated seed costs, and how it was made cheaper. | Holds |
 
 ## Testing and attacks
 
@@ -189,6 +190,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [runs-on-one-machine](runs-on-one-machine.md) | Every run of the targets on one machine, and why most miss. | Holds |
 | [runs-on-separate-machines](runs-on-separate-machines.md) | Every run with a machine for each node. | Holds |
 | [on-separate-machines](on-separate-machines.md) | Where the time goes at the full peak. | Holds |
+| [waves-on-separate-machines](waves-on-separate-machines.md) | One group, 22 groups and the whole peak, with waves and a machine for each node. | Holds |
 | [what-the-new-promises-cost](what-the-new-promises-cost.md) | Expiring IDs and shares added 3 to 6 ms to the p99 on a quiet machine. | Holds |
 | [measuring-a-run](measuring-a-run.md) | How the benchmark offers load without fooling itself. | Holds |
 | [running-kafka-beside-it](running-kafka-beside-it.md) | How Kafka is run and tuned for the comparison. | Holds |
@@ -240,6 +242,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-eleventh-reading-of-the-core](the-eleventh-reading-of-the-core.md) | The eleventh reading of the safety core |
 | [the-twelfth-reading-of-the-core](the-twelfth-reading-of-the-core.md) | The twelfth reading of the safety core |
 | [the-thirteenth-reading-of-the-core](the-thirteenth-reading-of-the-core.md) | The thirteenth reading of the safety core: the joint view change |
+| [reading-cold-history](reading-cold-history.md) | A second reader of cold history, and eight bugs in recoveries from backups |
 | [the-fourteenth-reading-of-the-core](the-fourteenth-reading-of-the-core.md) | The fourteenth reading of the safety core: cold history, writing ahead, unchecked COMMITs and growth |
 | [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |
 | [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |

@@ -23,6 +23,7 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.AddGroup;
@@ -32,6 +33,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.DeletionRequest;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.KeyRegistry;
@@ -116,6 +118,19 @@ public final class AdminEngine {
                 catalog -> record.approval().isValidIn(catalog.roster())
                         ? MotionEffect.of(record.motion().changes(), catalog).objection()
                         : "it is not signed by the present authority key of a member");
+    }
+
+    /** Likewise while an earlier request's proposal is open. */
+    public CompletableFuture<Decision> request(DeletionRequest request) {
+        return submit(
+                request,
+                "request",
+                catalog -> catalog.decisions()
+                        .openedBy(
+                                request,
+                                Math.max(scheduler.wallMillis(), catalog.head().timeMillis()))
+                        .filter(decision -> request.objectionTo(app, catalog) == null),
+                catalog -> request.objectionTo(app, catalog));
     }
 
     /** Likewise for a vote that has been counted already. */
@@ -243,6 +258,11 @@ public final class AdminEngine {
     }
 
     private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
+        SecretTopics expected = topics.keyHolder.expectationOf(command.name()).orElse(null);
+        // A name is taken for ever, and the member's other apps might publish there in the clear.
+        if (expected != null && !(command.isEncrypted() && expected.owner().equals(member()))) {
+            return expected.demand();
+        }
         return TopicCreationRules.byApp(command, app, catalog).objection();
     }
 

@@ -84,7 +84,7 @@ final class FetchBuffers {
                 buffer.release();
                 backlog.unsubscribe(partition);
             }
-            buffer = new PartitionBuffer(offset, live);
+            buffer = new PartitionBuffer(offset, live, app.policy().timestampLead());
             buffers.put(partition, buffer);
             start(partition, buffer);
         } else if (backlog.isPaused() && buffer.feed().equals(backlog) && buffer.hasCaughtUp()) {
@@ -237,6 +237,11 @@ final class FetchBuffers {
             setBacklogsAside();
         }
         setFlow();
+    }
+
+    /** Whether it has been set aside as a backlog, and its consumer is still the slower side. */
+    boolean waitsForItsConsumer(PartitionBuffer buffer) {
+        return backlog.bytes >= FULL_BYTES / 2 && buffer.feed().equals(backlog);
     }
 
     private boolean isLiveFull() {

@@ -25,6 +25,9 @@ import org.tallystick.ledger.roster.Names;
 
 /** One credential's access to the exchange, shared by all connections that log in as it. Thread-safe. */
 public final class GatewayApp {
+    /** The members' clocks, and so the certified times, may be this far behind the gateway's. */
+    public static final long CLOCKS_APART_MILLIS = 60_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(GatewayApp.class);
     private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long REFRESH_WAIT_MILLIS = 500;
@@ -168,7 +171,7 @@ public final class GatewayApp {
         Predicate<Topic> isUsable = found -> allows(found, Right.READ) || allows(found, Right.PUBLISH);
         return refreshedUnless(isUsable, topic).thenApply(found -> {
             if (!isUsable.test(found)) {
-                throw forbidden("use", found);
+                throw forbidden("use", Right.READ, found);
             }
             return found;
         });
@@ -179,6 +182,11 @@ public final class GatewayApp {
         return policy.serves(topic, member) && allows(topic, Right.READ);
     }
 
+    /** Whether it will do for an app that has asked for an encrypted topic of that name. */
+    public boolean keepsSecrets(Topic topic) {
+        return topic.isEncrypted() && policy.expectsOwnerOf(topic, member);
+    }
+
     private CompletableFuture<Topic> refreshedUnless(Predicate<Topic> suffices, @Nullable String topic) {
         return topic(topic)
                 .thenCompose(found -> suffices.test(found)
@@ -186,9 +194,9 @@ public final class GatewayApp {
                         : refresh().thenCompose(_ -> topic(topic)));
     }
 
-    private TopicAuthorizationException forbidden(String verb, Topic topic) {
-        return new TopicAuthorizationException(name() + " may not " + verb + " the topic '" + topic.name()
-                + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
+    private TopicAuthorizationException forbidden(String verb, Right right, Topic topic) {
+        return new TopicAuthorizationException(name() + " may not " + verb + " the topic '" + topic.name() + "'. "
+                + topic.howToGet(right, "A quorum of members"));
     }
 
     public void onGrown(Topic topic) {
@@ -232,7 +240,7 @@ public final class GatewayApp {
                         throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
                     }
                     if (!allows(found, right)) {
-                        throw forbidden(right.verb(), found);
+                        throw forbidden(right.verb(), right, found);
                     }
                     return new TopicPartition(found.name(), index);
                 });

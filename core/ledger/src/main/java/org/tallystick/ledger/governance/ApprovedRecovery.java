@@ -11,6 +11,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -23,6 +24,9 @@ import org.tallystick.ledger.roster.Roster;
  */
 public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) implements Encodable {
     static final int TYPE = 8;
+
+    /** Every peer's survey carries the same approvals. */
+    private static final SignatureCache CHECKED = new SignatureCache(1024);
 
     public record Approval(int member, Signature signature) implements Encodable {
         public static Approval sign(Digest exchange, SigningKey authority, int member, RecoveryPlan plan) {
@@ -43,7 +47,8 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
 
         private boolean isBy(VerifyingKey authority, RecoveryPlan plan, Roster roster) {
             return plan.reporter(member).isPresent()
-                    && authority.verifies(SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
+                    && CHECKED.verifies(
+                            authority, SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
         }
 
         public static Approval read(ByteReader in) {

@@ -7,6 +7,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Member;
@@ -15,6 +16,9 @@ import org.tallystick.ledger.roster.Roster;
 /** A record of the governance log: a member's word on a motion. Any app may carry it, and only the authority can sign it. */
 public record MotionVote(Digest motion, int member, boolean approves, Signature signature) implements Encodable {
     static final int TYPE = 4;
+
+    /** A replay meets each vote twice: when it is cast, and when its motion is enacted. */
+    private static final SignatureCache CHECKED = new SignatureCache(4096);
 
     public static boolean isTypeOf(byte[] record) {
         return record.length > 0 && record[0] == TYPE;
@@ -30,7 +34,8 @@ public record MotionVote(Digest motion, int member, boolean approves, Signature 
 
     boolean isSignedByOneOf(List<Member> members, Digest exchange) {
         return member < members.size()
-                && members.get(member).authority().verifies(message(exchange, motion, member, approves), signature);
+                && CHECKED.verifies(
+                        members.get(member).authority(), message(exchange, motion, member, approves), signature);
     }
 
     private static byte[] message(Digest exchange, Digest motion, int member, boolean approves) {
