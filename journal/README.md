@@ -205,7 +205,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [paces-on-the-clients-path](paces-on-the-clients-path.md) | Longer gaps between requests and frames cost delay, and save little CPU. | Holds |
 | [watches-for-idle-subscribers](watches-for-idle-subscribers.md) | Standbys tell a subscriber when its partitions grow, instead of being asked. | Holds |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
-| [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |
+| [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Amended by [what-the-compilers-cost](what-the-compilers-cost.md) |
+| [what-the-compilers-cost](what-the-compilers-cost.md) | Nothing is compiled over and over. The options that protect failovers and restarts cost 9% of a node. | Holds |
 | [long-histories-measured](long-histories-measured.md) | How catching up and retention fare with long histories. | Amended by [catching-up-in-the-client](catching-up-in-the-client.md) |
 | [comparing-two-commits](comparing-two-commits.md) | One command runs two commits in turn, and pins their nodes from outside. | Holds |
 | [verifying-many-files](verifying-many-files.md) | `tally verify` shares its checked signatures, and uses all cores. | Holds |
