@@ -143,7 +143,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Amended by [a-cluster-of-gateways](a-cluster-of-gateways.md) |
 | [a-cluster-of-gateways](a-cluster-of-gateways.md) | Standbys stay up, send clients to the holder, and take its claim without waiting for that to run out. | Amended by [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) |
 | [gateways-that-cannot-see-each-other](gateways-that-cannot-see-each-other.md) | Four faults of a handover between gateways that both run, and a probe that says who reaches the exchange. | Holds |
-| [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, what stays refused, and other people's programs as tests. | Holds |
+| [kafkas-toolbox](kafkas-toolbox.md) | Topics on first use, offsets by the records' own time, proposals to delete topics, a trial of the guide, and other people's programs as tests. | Holds |
 | [reading-through-the-gateway](reading-through-the-gateway.md) | Receipts in bulk, a second subscriber for backlogs, a group of nodes that is down, and where the gateway's CPU goes. | Holds |
 | [the-gateway-in-the-simulator](the-gateway-in-the-simulator.md) | A class loader turns the gateway's clocks, timers and chance to the simulator's. | Holds |
 | [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |
@@ -205,7 +205,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [paces-on-the-clients-path](paces-on-the-clients-path.md) | Longer gaps between requests and frames cost delay, and save little CPU. | Holds |
 | [watches-for-idle-subscribers](watches-for-idle-subscribers.md) | Standbys tell a subscriber when its partitions grow, instead of being asked. | Holds |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
-| [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |
+| [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Amended by [what-the-compilers-cost](what-the-compilers-cost.md) |
+| [what-the-compilers-cost](what-the-compilers-cost.md) | Nothing is compiled over and over. The options that protect failovers and restarts cost 9% of a node. | Holds |
 | [long-histories-measured](long-histories-measured.md) | How catching up and retention fare with long histories. | Amended by [catching-up-in-the-client](catching-up-in-the-client.md) |
 | [comparing-two-commits](comparing-two-commits.md) | One command runs two commits in turn, and pins their nodes from outside. | Holds |
 | [verifying-many-files](verifying-many-files.md) | `tally verify` shares its checked signatures, and uses all cores. | Holds |
