@@ -3,6 +3,7 @@ package org.tallystick.gateway.produce;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -31,12 +32,15 @@ final class ProducerState {
     /** Kafka's numbers have 31 bits, and a successor finds a batch's position from the start of its run. */
     private static final long MAX_RUN_RECORDS = 1 << 29;
 
+    /** A run that has lasted so long is likely to have a batch under way when an outage begins. */
+    private static final int BATCHES_TO_KEEP_AN_ID = 16;
+
     /** What the states of one app share. */
     interface Runs {
         /**
          * Completes once it is certified.
          *
-         * @param lateUpTo 0 for a new run, or one that is no longer contested. Otherwise see {@link SequenceRun#onSendingLate}
+         * @param lateUpTo 0 for a new run, or one that is no longer contested or now keeps its ID. Otherwise see {@link SequenceRun#onSendingLate}
          */
         CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo);
 
@@ -64,6 +68,18 @@ final class ProducerState {
 
         @Nullable
         RecoveryDoubt doubtAbout(long producerId);
+
+        RecoveredLogs recoveredLogs();
+    }
+
+    /** Ends an attempt to send a batch, which keeps its turn and is tried again after the search. */
+    private static final class AwaitsSearch extends RuntimeException {
+        private static final long serialVersionUID = 1;
+        private final transient CompletableFuture<?> search;
+
+        AwaitsSearch(CompletableFuture<?> search) {
+            this.search = search;
+        }
     }
 
     final long producerId;
@@ -88,6 +104,12 @@ final class ProducerState {
     private boolean mayTrimSoon;
 
     private @Nullable DoubtedBatches doubted;
+
+    /** Once a search has spared a batch in doubt, each must agree with one until the doubt is over, across further recoveries too. */
+    private boolean reliesOnSearch;
+
+    /** As it was when the last batch had its turn. */
+    private @Nullable Topic lastTopic;
 
     /** See {@link SequenceRun#passedDoubt}. */
     private long passedDoubt;
@@ -211,7 +233,7 @@ final class ProducerState {
                                 .thenCompose(_ -> part.whenItMayBeSent(() -> areNumbersUsed(batch)))
                                 .thenCompose(_ -> {
                                     arrivedAtMillis = nowMillis;
-                                    return send(topic, batch);
+                                    return sendAfterAnySearch(topic, batch);
                                 })))
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
@@ -257,6 +279,14 @@ final class ProducerState {
         return batch.epoch() < Math.max(epoch, latestEpochSeen);
     }
 
+    private CompletableFuture<CompletableFuture<List<Receipt>>> sendAfterAnySearch(Topic topic, IncomingBatch batch) {
+        lastTopic = topic;
+        return Futures.attempt(() -> send(topic, batch))
+                .exceptionallyCompose(error -> KafkaErrors.causeOf(error) instanceof AwaitsSearch waiting
+                        ? waiting.search.thenCompose(_ -> sendAfterAnySearch(topic, batch))
+                        : CompletableFuture.failedFuture(error));
+    }
+
     /** Completes when the next batch may follow, with the future of this one's receipts. */
     private CompletableFuture<CompletableFuture<List<Receipt>>> send(Topic topic, IncomingBatch batch) {
         if (isOfAnEarlierEpoch(batch)) {
@@ -266,7 +296,7 @@ final class ProducerState {
         }
         DoubtedBatches inDoubt = inDoubt();
         if (inDoubt != null && inDoubt.doubt.hasLostHolder()) {
-            inDoubt.requireNew(batch, arrivedAtMillis);
+            requireSearchedOrNew(inDoubt, batch);
         }
         if (!firstSeen().isCertain() && stored.hasPeers() && goesOnFromFirstSeen(batch)) {
             throw Refusals.notYet();
@@ -344,8 +374,77 @@ final class ProducerState {
     private void requireNotLoggedAfterALostTakeover(IncomingBatch batch) {
         DoubtedBatches inDoubt = inDoubt();
         if (inDoubt != null && loggedAsNewAtMillis <= inDoubt.doubt.sinceMillis()) {
+            requireSearchedOrNew(inDoubt, batch);
+        }
+    }
+
+    /** A batch that a search spares is compared with what that has found once its numbers are known. */
+    private void requireSearchedOrNew(DoubtedBatches inDoubt, IncomingBatch batch) {
+        if (!inDoubt.isOver() && searchedFor(inDoubt, batch).isPresent()) {
+            reliesOnSearch = true;
+        } else {
             inDoubt.requireNew(batch, arrivedAtMillis);
         }
+    }
+
+    /** A client that gives no name may change a batch's timestamps and partition between tries, so no search would find it. */
+    private Optional<LoggedRecords> searchedFor(DoubtedBatches inDoubt, IncomingBatch batch) {
+        RecoveredLogs logs = stored.recoveredLogs();
+        if (inDoubt.isBeyondSearch
+                || batch.sender() == ClientSoftware.UNNAMED
+                || !logs.canSearchFor(producerId, Objects.requireNonNull(lastTopic), partition.partition())) {
+            return Optional.empty();
+        }
+        CompletableFuture<Optional<LoggedRecords>> search = logs.search(stretchInDoubt());
+        if (!search.isDone()) {
+            throw new AwaitsSearch(search);
+        }
+        inDoubt.isBeyondSearch = search.join().isEmpty();
+        return search.join();
+    }
+
+    private RecoveredLogs.Stretch stretchInDoubt() {
+        SequenceRun last = runs.isEmpty() || isForgotten(runs.getLast()) ? null : runs.getLast();
+        return new RecoveredLogs.Stretch(partition, ids.firstUseMillis(arrivedAtMillis, last));
+    }
+
+    /**
+     * P4: each record must either be absent from the partition, or lie under the very number that it is given. P1: that number must
+     * certainly be this run's, or the batch could be acknowledged for another producer's equal records.
+     */
+    private CompletableFuture<BatchOutcome> sendUnlessLoggedElsewhere(
+            SequenceRun run, PinnedBatch pinned, IncomingBatch batch) {
+        DoubtedBatches inDoubt = doubtLeftToSearches();
+        if (inDoubt == null) {
+            return pinned.send();
+        }
+        var placed = PlacedRecords.of(run.id, pinned.firstSequence(), pinned.contents());
+        boolean mayBeAnothers = inDoubt.doubt.hasLostHolder() && run.mayHaveEndedUnseen();
+        if (searchedFor(inDoubt, batch)
+                .filter(logged -> !logged.wouldBeDoubledBy(placed) && !logged.conflictsWith(placed))
+                .filter(logged -> !mayBeAnothers || logged.countUsedNumbers(placed) == 0)
+                .isEmpty()) {
+            inDoubt.isBeyondSearch = true;
+            inDoubt.requireNew(batch, arrivedAtMillis);
+            return pinned.send();
+        }
+        CompletableFuture<BatchOutcome> sent = pinned.send();
+        stored.recoveredLogs().gate.onSent(stretchInDoubt(), placed, sent);
+        return sent;
+    }
+
+    private @Nullable DoubtedBatches doubtLeftToSearches() {
+        DoubtedBatches inDoubt = reliesOnSearch ? inDoubt() : null;
+        reliesOnSearch = inDoubt != null && !inDoubt.isOver();
+        return reliesOnSearch ? inDoubt : null;
+    }
+
+    /** P8: librdkafka stops for good if it is told that its oldest batch is out of order, which may only mean that a run is lost. */
+    <T> CompletableFuture<T> failInDoubt(Throwable error) {
+        boolean mayBeOfALostRun = reliesOnSearch
+                && KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException
+                && doubtLeftToSearches() != null;
+        return CompletableFuture.failedFuture(mayBeOfALostRun ? DoubtedBatches.unknownOutcome() : error);
     }
 
     /** Under a contested run the log may hold other records than this epoch's, and in batches of any size. */
@@ -567,7 +666,7 @@ final class ProducerState {
             SequenceRun run, long position, IncomingBatch batch, int from, int to, long hash) {
         PinnedBatch pinned = ids.pin(
                 run.id, partition, run.sequenceAt(position), batch.contents().subList(from, to));
-        CompletableFuture<BatchOutcome> sent = pinned.send();
+        CompletableFuture<BatchOutcome> sent = sendUnlessLoggedElsewhere(run, pinned, batch);
         largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
         boolean mayBeAnothers = mayBeAnothers(run, position, batch);
         long arrivalMillis = arrivedAtMillis;
@@ -598,6 +697,7 @@ final class ProducerState {
                         if (!outcome.receipts().isEmpty()
                                 && ids.isOwn(outcome.receipts().getLast())) {
                             run.onOwnSliceLogged();
+                            keepIdIfBusy(run);
                             isInherited = false;
                             loggedAsNewAtMillis = Math.max(loggedAsNewAtMillis, newAtMillis);
                             if (doubted != null && from == 0 && newAtMillis > doubted.doubt.sinceMillis()) {
@@ -623,6 +723,18 @@ final class ProducerState {
         run.onSent(end, receipts);
         settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
         return receipts;
+    }
+
+    /** Nothing waits for the write. A successor that does not find it only knows less. */
+    private void keepIdIfBusy(SequenceRun run) {
+        if (++run.ownBatches == BATCHES_TO_KEEP_AN_ID
+                && !run.keepsItsId
+                && run.isOpen()
+                && !run.isEnding()
+                && ids.maySpare(partition, run)) {
+            run.keepsItsId = true;
+            var _ = storeNew(run);
+        }
     }
 
     /** P1: trimmed numbers may have been a successor's. A batch that has no mark to write has not looked for one yet. */
