@@ -517,7 +517,6 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
         if turn == len(order) - 1:
             clerk.done.set()
             clerk.thread.join()
-            covered_at = now() + 75  # `tally anchor` needs a checkpoint, which is due a minute after the publish.
         if lying:
             rig.lie([rig.random.choice(["tamper", "stale"]), rig.random.choice(LIES)] if step in LYING_STEPS else [])
         if step in RECOVERIES:
@@ -532,23 +531,19 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
     rig.lie([])
     for feature in features:
         feature.finish()
-    sleep(max(0.0, covered_at - now()))
     clerk.finish()
     calm(rig)
     return rig.finish()
 
 
 def recovery(rig: Rig, step: str, features: Sequence[Feature]) -> None:
-    """Tells the checker of the failures that the guides allow: NO_KEY until there are new keys, and NEW-KAFKA-70 for 15 s more."""
-    rig.mark("may-fail", "KAFKA")
+    """Tells the checker that the guide allows NO_KEY until there are new keys."""
     rig.mark("may-fail", "NO_KEY")
     STEPS[step](rig)
     for feature in features:
         feature.recovered()
     sleep(2)
     rig.mark("must-not-fail", "NO_KEY")
-    sleep(15)
-    rig.mark("must-not-fail", "KAFKA")
 
 
 def cold(rig: Rig, **options: Any) -> Verdict:

@@ -1,6 +1,6 @@
 """A rolling upgrade from this release to the project's made-up next one, by "To a later level" in deploy.md."""
 from time import sleep
-from features import provoked, recovery
+from features import provoked
 from operators import await_acks, calm, kafka, light, lines, read_lines
 from rig import Rig, Verdict, ALL, F, QUORUM
 from scenarios import LIES, with_liars
@@ -22,7 +22,7 @@ def suffer(rig: Rig, step: str) -> None:
     rig.mark("step", step)
     if step in WITH_LIES:
         rig.lie(["tamper", rig.random.choice(LIES)])
-    recovery(rig, step, []) if step == "beyond" else STEPS[step](rig)
+    STEPS[step](rig)
     rig.await_well()
     rig.lie([])
 

@@ -3,7 +3,7 @@ import threading
 from time import sleep
 from typing import Callable
 from operators import calm, change_node_key, light, lines, read_lines, record, recover, report
-from rig import Rig, Verdict, ALL, F, QUORUM, together
+from rig import Rig, Verdict, ALL, F, QUORUM, now, together
 from scenarios import LIES, Mixed, pick, with_liars
 
 
@@ -97,6 +97,7 @@ class Clerk:
     def __init__(self, rig: Rig, pause: int = 20) -> None:
         self.rig, self.pause, self.done = rig, pause, threading.Event()
         self.codes: dict[str, int] = {}
+        self.covered_at = 0.0
         self.thread = threading.Thread(target=self.work, daemon=True)
         self.thread.start()
 
@@ -105,12 +106,14 @@ class Clerk:
             topic = f"clerk{len(self.codes)}"
             if not self.rig.tally("topic", "create", topic)[0]:
                 self.codes[topic] = self.rig.tally("publish", topic, "--receipts", topic, stdin=lines(topic, 20))[0]
+                self.covered_at = now() + 75  # `tally anchor` needs a checkpoint, which is due after a minute.
 
     def finish(self) -> None:
         self.done.set()
         self.thread.join()
         rig = self.rig
         rig.expect("O15", 0 in self.codes.values(), "no `tally publish` succeeded")
+        sleep(max(0.0, self.covered_at - now()))
         together(self.check, self.codes)
 
     def check(self, topic: str) -> None:
