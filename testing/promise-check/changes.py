@@ -58,9 +58,9 @@ def loss(rig: Rig, rate: int = 100) -> Verdict:
 
 
 def backlog(rig: Rig, rate: int = 160, outage: int = 25, recovers: int = 1) -> Verdict:
-    """Kafka's producers live through an outage, a restart of the gateway and a recovery. No record may fail."""
+    """Kafka's producers live through an outage, a restart of the gateway and a recovery. Records may fail, but must not wait."""
     light(rig, rate)
-    kafka(rig, patient=True)
+    kafka(rig, patient=not recovers)
     with rig.fault("outage", halts=True):
         rig.kill(ALL)
         rig.hold(outage, no_quorum=True)
