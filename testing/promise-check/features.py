@@ -67,7 +67,9 @@ class ColdHistory(Feature):
         rig.rate(ballast=800, early=400)
         rig.client("ballast", "publish", who=200, topics="ballast", rate="ballast", size=10_000)
         rig.client("early", "publish", who=210, count=2, topics="longest", rate="early", stamp=self.EARLY, patient=1)
-        sleep(10)
+        for _ in range(60):
+            if sum(rig.ends("longest")) < 2500:
+                sleep(1)
         rig.rate(early=0)
         rig.client("later", "publish", who=220, count=2, topics="longest", rate="side", timed=1, patient=1)
         sleep(30)
@@ -228,6 +230,10 @@ class Sharing(Growth):
         for _ in range(3):
             self.join()
 
+    def recovered(self) -> None:
+        rig = self.rig
+        rig.must("topic", "readers", self.topic, ",".join(rig.names), *rig.authority(0), "--timeout", 90)
+
     def quit(self) -> None:
         """One is killed, and all nodes lose their power about when its partitions move."""
         rig = self.rig
@@ -245,8 +251,8 @@ class Sharing(Growth):
             self.rig.clients[name].send_signal(signal.SIGCONT)
 
     def expect_all(self) -> None:
-        rig, first = self.rig, PARTITIONS
-        due = {(p, offset) for p, end in enumerate(rig.ends(first + self.MOST)[first:]) for offset in range(end)}
+        rig = self.rig
+        due = {(p, offset) for p, end in enumerate(rig.ends(self.topic)) for offset in range(end)}
         provoked(rig, "messages for the group", len(due))
         deadline = now() + 60
         while due and now() < deadline:
@@ -404,7 +410,7 @@ class Waves(Feature):
     """So many partitions are busy that leaders propose in waves, and a failed one loses its own in a joint view change."""
 
     CONSENSUS = "org.tallystick.consensus"
-    EACH_LEADS = 60
+    EACH_LEADS, RATE = 60, 1200
 
     def __init__(self, rig: Rig) -> None:
         super().__init__(rig)
@@ -413,7 +419,7 @@ class Waves(Feature):
 
     def begin(self) -> None:
         rig = self.rig
-        rig.rate(wide=1200)
+        rig.rate(wide=self.RATE)
         rig.client(
             "wide",
             "publish",
@@ -431,12 +437,14 @@ class Waves(Feature):
     def see_both(self, when: str) -> None:
         """No metric shows either, so the calls of one honest node are counted."""
         rig = self.rig
-        witness, leader = rig.random.sample(rig.honest(), 2)
+        witness, *others = rig.random.sample(rig.honest(), len(rig.honest()))
         methods = [f"{self.CONSENSUS}.health.Waves::{name}" for name in ("begin", "join")]
         waves, leaders = rig.calls(witness, methods, lambda: sleep(5))
         rig.mark("waves", f"{waves} with {leaders} leaders in all")
         provoked(rig, f"waves of most leaders {when}", waves * (leaders > waves * len(ALL) / 2))
         methods = [f"{self.CONSENSUS}.core.Partition::{name}" for name in ("startFromHead", "startFrom")]
+        led = rig.metrics(witness)
+        leader = max(others, key=lambda m: led.get(f"partitions_led:{rig.names[m]}", 0))
         joint, single = rig.calls(witness, methods, lambda: rig.freeze([leader], 8))
         rig.mark("views", f"{joint} began jointly, and there were {single} tries from a leader's base")
         provoked(rig, f"views of a joint change {when}", joint * (joint >= self.EACH_LEADS / 2))
@@ -465,7 +473,8 @@ class Waves(Feature):
         rig.bad_disks({m: "old"}, with_all=True)
 
     def finish(self) -> None:
-        sleep(10)
+        self.rig.await_backlog("wide", self.RATE, 60)
+        sleep(15)
         self.see_both("at the end")
 
 
@@ -508,7 +517,6 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
         if turn == len(order) - 1:
             clerk.done.set()
             clerk.thread.join()
-            covered_at = now() + 75  # `tally anchor` needs a checkpoint, which is due a minute after the publish.
         if lying:
             rig.lie([rig.random.choice(["tamper", "stale"]), rig.random.choice(LIES)] if step in LYING_STEPS else [])
         if step in RECOVERIES:
@@ -523,23 +531,19 @@ def journey(rig: Rig, kinds: Sequence[type[Feature]], rate: int = 200, steps: st
     rig.lie([])
     for feature in features:
         feature.finish()
-    sleep(max(0.0, covered_at - now()))
     clerk.finish()
     calm(rig)
     return rig.finish()
 
 
 def recovery(rig: Rig, step: str, features: Sequence[Feature]) -> None:
-    """Tells the checker of the failures that the guides allow: NO_KEY until there are new keys, and NEW-KAFKA-70 for 15 s more."""
-    rig.mark("may-fail", "KAFKA")
+    """Tells the checker that the guide allows NO_KEY until there are new keys."""
     rig.mark("may-fail", "NO_KEY")
     STEPS[step](rig)
     for feature in features:
         feature.recovered()
     sleep(2)
     rig.mark("must-not-fail", "NO_KEY")
-    sleep(15)
-    rig.mark("must-not-fail", "KAFKA")
 
 
 def cold(rig: Rig, **options: Any) -> Verdict:
