@@ -11,9 +11,11 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.world.Milestone;
@@ -131,6 +133,63 @@ class SlowViewsTest extends SevenMemberStory {
         assertThat(exchange.count(Milestone.VIEW_CHANGE))
                 .as("about one for each partition")
                 .isBetween((long) PARTITIONS, PARTITIONS * 11L / 10);
+    }
+
+    @Test
+    void afterAPowerCutNoLeaderIsReplacedThoughNewViewsTakeFiveSeconds() {
+        Topic wide = topicOf("wide", 35);
+        exchange.cutPowerEverywhere();
+        exchange.network().delay(5 * SECOND, (_, _, message) -> message instanceof NewViews);
+        exchange.startAll();
+
+        assertThatLeadersAreSparedOnlyWhileViewsAreRenewed(wide);
+    }
+
+    /** Each delayed envelope holds up its whole lane. So only the first are delayed, or the views would take far longer than that. */
+    @Test
+    void afterAPowerCutNoLeaderIsReplacedThoughLockHeightsTakeFiveSeconds() {
+        Topic wide = topicOf("wide", 35);
+        exchange.cutPowerEverywhere();
+        long slowUntil = nowMicros() + 5 * SECOND;
+        exchange.network().delay(5 * SECOND, (_, _, message) -> startsAView(message) && nowMicros() < slowUntil);
+        exchange.startAll();
+
+        assertThatLeadersAreSparedOnlyWhileViewsAreRenewed(wide);
+    }
+
+    @Test
+    void afterAPowerCutNoLeaderIsReplacedThoughViewsWithLocksTakeFiveSecondsToStart() {
+        Topic wide = topicOf("wide", 35);
+        Runnable mend = loseVotes(Phase.COMMIT, exchange.machines());
+        IntStream.range(0, 35).forEach(i -> desk.publish(wide, i, "locked " + i, 10));
+        exchange.runFor(SECOND / 10);
+        exchange.cutPowerEverywhere();
+        mend.run();
+        exchange.network().delay(5 * SECOND, (_, _, message) -> message instanceof NewViews);
+        Set<NewViews> starts = messagesFrom(CUSTOMS, NewViews.class);
+        exchange.startAll();
+
+        assertThatLeadersAreSparedOnlyWhileViewsAreRenewed(wide);
+        assertThat(starts).isNotEmpty();
+    }
+
+    private void assertThatLeadersAreSparedOnlyWhileViewsAreRenewed(Topic wide) {
+        for (int i = 0; i < wide.partitionCount(); i++) {
+            // A publisher of its own, as one that has met slow answers holds its messages back.
+            exchange.publisherAt(i % 7, true).publish(wide, i, "trade " + i, 10);
+            if (i % 7 == 6) {
+                exchange.runUntilAppsAreDone();
+            }
+        }
+        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view > 0 && view % 7 == 0);
+
+        exchange.runFor(3 * SECOND);
+        // Its view has been renewed with the others, so it must be late in another way.
+        exchange.network()
+                .delay(5 * SECOND, (from, _, message) -> from.member() == NORTH_PORT && message instanceof Proposal);
+        publish("after the renewals");
+        exchange.runFor(3 * SECOND);
+        assertThat(exchange.leaderOf(RELEASES)).isNotEqualTo(NORTH_PORT);
     }
 
     @Test

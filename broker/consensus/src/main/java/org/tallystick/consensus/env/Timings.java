@@ -45,6 +45,9 @@ public final class Timings {
     /** The period falls more slowly than a backlog drains, because the work in that backlog is old. */
     public static final long PERIOD_HALF_LIFE_MICROS = 3 * SECOND;
 
+    /** For so long after a restart, no leader is timed while more than f are renewing their views. Cold nodes are slow at that. */
+    public static final long RENEWALS_MICROS = 6 * SECOND;
+
     /** What a leader has for a checkpoint that no clock makes due. Every partition may need one at the same moment. */
     public static final long CHECKPOINT_MICROS = 10 * SECOND;
 

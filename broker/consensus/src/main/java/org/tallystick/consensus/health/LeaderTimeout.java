@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import java.util.Arrays;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
@@ -16,18 +17,40 @@ public final class LeaderTimeout {
     private final RecentPeak measured = new RecentPeak(Timings.PERIOD_HALF_LIFE_MICROS);
     private long caughtUpSince = Clock.NEVER;
 
+    /** By leader, when work last waited for one of its views to be renewed after this node's restart. */
+    private final long[] renewingAt;
+
+    /** The latest of those times that more than f leaders reach. */
+    private long manyRenewingAt = Clock.NEVER;
+
+    private long renewalsEndAt;
+
     public LeaderTimeout(Environment env, UsualDelay usual, boolean isRestart) {
         this.env = env;
         this.usual = usual;
         // Nothing has been measured yet, and the first burst of renewals holds up heartbeats before any round trip
         // shows it.
         measured.add(isRestart ? 4 * env.tuning().minPatienceMicros() : 0);
+        renewalsEndAt = isRestart ? Long.MAX_VALUE : Clock.NEVER;
+        renewingAt = new long[env.seat().size()];
+        Arrays.fill(renewingAt, Clock.NEVER);
     }
 
     void update(long elapsedMicros) {
         usual.update(elapsedMicros, silenceMicros());
         measured.age(caughtUpSince == Clock.NEVER ? 0 : elapsedMicros);
         measured.add(Math.max(usual.expectedMicros(), 2 * usual.achievedMicros()));
+        if (env.now() < renewalsEndAt) {
+            manyRenewingAt = usual.ofMoreThanF(peer -> renewingAt[peer.member]);
+        }
+    }
+
+    /**
+     * Work waits here for a view to start. After a power cut that may be so under more than f leaders, and replacing them would only
+     * make more views to start. Nobody is timed meanwhile. That ends soon, and does not come back without another restart (P8).
+     */
+    public void onAwaitingView(Partition partition) {
+        renewingAt[partition.leader()] = env.now();
     }
 
     /**
@@ -43,13 +66,14 @@ public final class LeaderTimeout {
         return waitedInAll(Math.max(since, timesOf(partition).leaderSince));
     }
 
-    /** No delay from before this node last caught up is held against anyone. */
+    /** No delay from before this node last caught up, or from when many leaders were renewing their views, is held against anyone. */
     public long waitedInAll(long since) {
-        return env.since(Math.max(since, caughtUpSince));
+        return env.since(Math.max(since, Math.max(caughtUpSince, manyRenewingAt)));
     }
 
     void onCaughtUp() {
         caughtUpSince = env.now();
+        renewalsEndAt = Math.min(renewalsEndAt, env.now() + Timings.RENEWALS_MICROS);
     }
 
     long caughtUpSince() {

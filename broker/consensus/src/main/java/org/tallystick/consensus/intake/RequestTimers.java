@@ -284,6 +284,7 @@ public final class RequestTimers {
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);
         } else if (!partition.isStarted()) {
+            timeout.onAwaitingView(partition);
             pacemaker.remindOfView(partition);
         }
     }
