@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.env.Timings;
+import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
@@ -75,6 +77,24 @@ class DeadLinksTest {
                     .isLessThan(30 * MILLISECOND);
             group.runFor(37 * MILLISECOND);
         }
+    }
+
+    @Test
+    void aPeerThatIsUnfitIsNotAskedForWhatOthersHave() {
+        group.hosts.get(2).replica.leave();
+        group.runFor(Timings.HAND_OVER_MICROS);
+        partitionsGivenUp = 1;
+        cut(LEADER, HOME);
+        var asked = new ArrayList<Integer>();
+        home.reaches = (to, message) -> !(message instanceof HistoryQuery) || asked.add(to);
+
+        for (int i = 0; i < 20; i++) {
+            group.submit(LEADER, 0, i, List.of(PARTITION), new byte[1]);
+            group.runFor(137 * MILLISECOND);
+        }
+
+        assertThat(home.height(PARTITION)).isEqualTo(20);
+        assertThat(asked).isNotEmpty().doesNotContain(2);
     }
 
     @Test

@@ -439,6 +439,24 @@ class LeaderHealthTest {
     }
 
     @Test
+    void aNodeWithADeepBacklogStepsDownSooner() {
+        leader.microsPerInput = 7 * MILLISECOND;
+
+        trade(300 * MILLISECOND);
+
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
+    void aNodeThatAQuorumMissesSendsItsClientsAwayLongBeforeItIsCutOff() {
+        leader.reaches = (_, _) -> false;
+
+        trade(500 * MILLISECOND);
+
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
     void aNodeThatHasSteppedDownStaysAwayWhileItIsBehind() {
         group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || message instanceof Heartbeat);
         leader.replica.setStoreFull(true);

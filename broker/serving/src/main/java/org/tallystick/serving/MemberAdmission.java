@@ -151,14 +151,15 @@ final class MemberAdmission {
 
     /**
      * If credits are merely stuck, a probe overtakes them. To write them off by age would admit as much again just when the exchange
-     * is slowest.
+     * is slowest. The first goes as soon as it could overtake them all, and the gaps then double.
      */
     void admitWaiting() {
         if (line.isEmpty()) {
             return;
         }
         long creditBytes = creditBytes();
-        boolean isProbeDue = creditBytes > 0 && nowMicros - admittedAtMicros >= NodeDurations.PROBE_MICROS;
+        long probeMicros = Math.min(Math.max(overtakingMicros(), admittedAtMicros - oldestMicros()), NodeDurations.PROBE_MICROS);
+        boolean isProbeDue = creditBytes > 0 && nowMicros - admittedAtMicros > probeMicros;
         var passedOver = new ArrayList<Place>();
         while (!line.isEmpty() && (heldBytes < creditBytes || isProbeDue)) {
             Place place = line.remove();
@@ -218,10 +219,14 @@ final class MemberAdmission {
      * share. So its credits come back once a slice that went in a whole target delay later has been certified.
      */
     private void writeOffOvertakenBy(Loan certified) {
-        long beforeMicros = certified.atMicros - Math.max(targets.delayMicros(), targets.memberTargetMicros());
+        long beforeMicros = certified.atMicros - overtakingMicros();
         while (oldestMicros() < beforeMicros) {
             underWay.pollFirstEntry().getValue().forEach(this::repay);
         }
+    }
+
+    private long overtakingMicros() {
+        return Math.max(targets.delayMicros(), targets.memberTargetMicros());
     }
 
     private long oldestMicros() {

@@ -41,7 +41,7 @@ public final class NodeDurations {
     /** How often a node looks for what changes slowly: the disk's room, damage to repair, a new roster, or a peer that was down. */
     public static final long UPKEEP_MICROS = 500_000;
 
-    /** What is stuck or keeps failing is tried again this often: one more slice while no credits come back, or a link that ends at once. */
+    /** What is stuck or keeps failing is tried again at least this often: one more slice while no credits come back, or a link that ends at once. */
     public static final long PROBE_MICROS = 1_000_000;
 
     /** How long an answer waits for the certificate of a batch that the node has attested. A client gives a quorum twice as long. */

@@ -314,7 +314,7 @@ class AdmissionControllerTest {
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
         assertThat(node.submitted).hasSize(stuck);
 
-        node.runFor(2 * NodeDurations.PROBE_MICROS);
+        node.runFor(2 * NodeDurations.OVERLOAD_QUEUE_MICROS);
 
         assertThat(node.submitted).hasSize(stuck + 1);
     }

@@ -291,7 +291,7 @@ public final class CatchUp {
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
             if (partition != null
-                    && isDue(partition, entry.getValue())
+                    && isDue(partition, entry.getValue(), isUnfit(peer.member) ? LEFT_TO_OTHERS_MICROS : 0)
                     && !isInInbox(partition, entry.getValue())
                     && !resumePoints.isAwaited(partition)
                     && tryReserve(partition, peer, reservationMicros)) {
@@ -326,8 +326,14 @@ public final class CatchUp {
         }
     }
 
-    private boolean isDue(Partition partition, Peer.Claim claim) {
-        return claim.height() > partition.certifiedHeight() && env.since(claim.since()) >= graceMicros(partition);
+    private boolean isDue(Partition partition, Peer.Claim claim, long extraMicros) {
+        return claim.height() > partition.certifiedHeight()
+                && env.since(claim.since()) >= graceMicros(partition) + extraMicros;
+    }
+
+    /** Such a peer may be frozen, starved or lying, and would keep a partition to itself for its whole turn. So others go first. */
+    private boolean isUnfit(int member) {
+        return (peers.unfit() >> member & 1) != 0;
     }
 
     /**
@@ -335,7 +341,7 @@ public final class CatchUp {
      * trust. And a batch that no quorum has prepared may be a rival of the one that was certified.
      */
     private long graceMicros(Partition partition) {
-        if ((peers.unfit() >> partition.leader() & 1) != 0) {
+        if (isUnfit(partition.leader())) {
             return 0;
         }
         Slot next = partition.slots().isEmpty() ? null : partition.slots().getFirst();

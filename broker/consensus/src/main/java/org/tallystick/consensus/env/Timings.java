@@ -68,7 +68,7 @@ public final class Timings {
     /** About the longest round trip on Earth. A liar can pose as distant, but gains no more than this. */
     public static final long MAX_DISTANCE_MICROS = 300 * MILLISECOND;
 
-    /** A node steps down once it has been short of CPU for this long, or of disk for twice that. A hiccup is worked off sooner. */
+    /** A node steps down once it has been short of CPU for this long, less twice its backlog, or of disk for twice this. A hiccup ends sooner. */
     public static final long SHORTAGE_MICROS = 400 * MILLISECOND;
 
     // Trust.

@@ -118,6 +118,11 @@ final class BeatDetector {
         return reports;
     }
 
+    /** True if q peers say that they miss this node, so that it has lost its partitions. */
+    boolean isSelfMissedByAQuorum() {
+        return reportsOf(1L << env.self()) - 1 >= env.seat().quorum();
+    }
+
     /** True if this node misses it, and a quorum does not say so. */
     boolean isMissedByFew(int member) {
         return (missed >> member & 1) != 0

@@ -296,7 +296,7 @@ public final class Peers {
         if (isCaughtUp() && !wasCaughtUp) {
             timeout.onCaughtUp();
         }
-        shortage.update(isCaughtUp());
+        shortage.update(isCaughtUp(), beats.isSelfMissedByAQuorum());
         Standing next = isCaughtUp() && shortage.isAway() ? Standing.CATCHING_UP : byHeights;
         isSelfFit = next == Standing.CURRENT && remembersItsVotes && !refusesToLead;
         if (next != standing) {

@@ -5,12 +5,18 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 
 /**
- * Decides when this node steps down because its disk or processor cannot keep up with the others'. It then says that it is catching
+ * Decides when this node steps down because its disk, processor or line cannot keep up with the others'. It then says that it is catching
  * up, which sends its clients and its partitions elsewhere, and accuses nobody. It still votes, and its partitions' timers run on (P8).
  */
 public final class Shortage {
     /** The store's background work comes in bursts, which end by themselves. They last longer where the others are strained too. */
     private static final int TIMES_SHARED_STRAIN = 25;
+
+    /** A slice waits behind the backlog on its way out and on its way back. So the deeper that is, the sooner the node gives up. */
+    private static final int BACKLOGS_PER_SLICE = 2;
+
+    /** After a pause a node reads that it was missed. Its peers take that back in their next heartbeat or the one after. */
+    private static final int HEARTBEATS_UNHEARD = 3;
 
     private final Environment env;
     private final Strain strain;
@@ -18,6 +24,7 @@ public final class Shortage {
     private final UsualDelay usual;
     private final Relapses relapses = new Relapses();
     private long copedAt = Clock.NEVER;
+    private long unheardSince = Long.MAX_VALUE;
     private long shortAt = Clock.NEVER;
     private long awayUntil = Clock.NEVER;
 
@@ -29,23 +36,29 @@ public final class Shortage {
     }
 
     /** What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. */
-    void update(boolean isCaughtUp) {
-        long shared = 2 * usual.sharedStrainMicros();
+    void update(boolean isCaughtUp, boolean isMissedByAQuorum) {
+        long excessMicros = backlogMicros() - 2 * usual.sharedStrainMicros() - Timings.TICK_MICROS;
         long toleratedMicros = disk.isBehind()
                 ? 2 * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros()
-                : Timings.SHORTAGE_MICROS;
-        if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
+                : Timings.SHORTAGE_MICROS - BACKLOGS_PER_SLICE * excessMicros;
+        if (!isCaughtUp || !(disk.isBehind() || excessMicros > 0)) {
             copedAt = env.now();
         } else if (isAway() || env.since(copedAt) > toleratedMicros) {
-            if (!isAway()) {
-                relapses.onTrouble(env.since(awayUntil));
-                env.effects()
-                        .note("This node steps down until it keeps up again: it is short of "
-                                + (disk.isBehind() ? "disk speed." : "CPU."));
-            }
-            shortAt = env.now();
-            stayAway();
+            stepDown(disk.isBehind() ? "it is short of disk speed" : "it is short of CPU");
         }
+        unheardSince = isCaughtUp && isMissedByAQuorum ? Math.min(unheardSince, env.now()) : Long.MAX_VALUE;
+        if (unheardSince < env.now() - HEARTBEATS_UNHEARD * env.tuning().heartbeatMicros()) {
+            stepDown("a quorum of its peers does not hear it");
+        }
+    }
+
+    private void stepDown(String reason) {
+        if (!isAway()) {
+            relapses.onTrouble(env.since(awayUntil));
+            env.effects().note("This node steps down until it keeps up again: " + reason + ".");
+        }
+        shortAt = env.now();
+        stayAway();
     }
 
     /**

@@ -57,6 +57,8 @@ final class FaultFigures implements TrafficListener {
     private final Resumption sinceStart;
     /** Of all messages that had not been delivered by its end. */
     private final Resumption sinceEnd;
+    /** Of their acknowledgements, by publisher. */
+    private final Resumption publishersSinceEnd;
 
     /** @param leaders by partition, who led it when the fault began; -1 where unknown */
     FaultFigures(
@@ -87,8 +89,14 @@ final class FaultFigures implements TrafficListener {
         ledByListed = new Series(shown, during);
         ledByOthers = new Series(shown, during);
         othersDuring = seconds((int) Math.max(0, Math.ceil(Math.min(last, during.to()) - during.from()) + 1));
-        sinceStart = new Resumption(layout);
-        sinceEnd = new Resumption(layout);
+        int copies = IntStream.range(0, layout.partitionCount()).map(partition -> layout.streamOf(partition).copies()).max().orElse(0);
+        sinceStart = new Resumption(copies * layout.partitionCount());
+        sinceEnd = new Resumption(copies * layout.partitionCount());
+        publishersSinceEnd = new Resumption(layout.publishers().size());
+    }
+
+    private int readerOf(int partition, SubscriberPlan subscriber) {
+        return subscriber.copy() * layout.partitionCount() + partition;
     }
 
     private boolean usesListed(BenchClients.Identity client) {
@@ -105,18 +113,21 @@ final class FaultFigures implements TrafficListener {
             return;
         }
         series(partition).offered(publisher, partition, intendedMicros);
+        if (intendedMicros >= toMicros) {
+            publishersSinceEnd.awaited(publisher.index(), intendedMicros);
+        }
         for (SubscriberPlan subscriber : layout.readersOf(partition)) {
             if (!subscriber.isLive()) {
                 continue;
             }
             if (intendedMicros >= toMicros) {
-                sinceEnd.awaited(partition, subscriber.copy(), intendedMicros);
+                sinceEnd.awaited(readerOf(partition, subscriber), intendedMicros);
             }
             boolean isAffected = isAffected(subscriber, partition, publisher.index());
             if (!isAffected) {
                 others.at((int) (intendedMicros / SECOND)).expect(1);
             } else if (fault.during().contains(intendedMicros)) {
-                sinceStart.awaited(partition, subscriber.copy(), intendedMicros);
+                sinceStart.awaited(readerOf(partition, subscriber), intendedMicros);
             }
             Latencies samples = samplesOf(isAffected, intendedMicros);
             if (samples != null) {
@@ -134,8 +145,8 @@ final class FaultFigures implements TrafficListener {
             aroundEnd.delivered(intendedMicros, latencyMicros);
         }
         if (subscriber.isLive() && arrivalMicros >= toMicros) {
-            sinceEnd.awaited(partition, subscriber.copy(), Math.max(toMicros, intendedMicros));
-            sinceEnd.delivered(partition, subscriber.copy(), arrivalMicros);
+            sinceEnd.awaited(readerOf(partition, subscriber), Math.max(toMicros, intendedMicros));
+            sinceEnd.arrived(readerOf(partition, subscriber), arrivalMicros);
         }
         if (!isNear(intendedMicros)) {
             return;
@@ -148,7 +159,7 @@ final class FaultFigures implements TrafficListener {
         if (!isAffected) {
             others.at((int) (intendedMicros / SECOND)).record(latencyMicros);
         } else if (fault.during().contains(intendedMicros)) {
-            sinceStart.delivered(partition, subscriber.copy(), arrivalMicros);
+            sinceStart.arrived(readerOf(partition, subscriber), arrivalMicros);
         }
         Latencies samples = samplesOf(isAffected, intendedMicros);
         if (samples != null) {
@@ -159,6 +170,10 @@ final class FaultFigures implements TrafficListener {
     @Override
     public void acknowledged(
             PublisherPlan publisher, int partition, long offset, long intendedMicros, long latencyMicros) {
+        if (intendedMicros + latencyMicros >= toMicros) {
+            publishersSinceEnd.awaited(publisher.index(), Math.max(toMicros, intendedMicros));
+            publishersSinceEnd.arrived(publisher.index(), intendedMicros + latencyMicros);
+        }
         if (isNear(intendedMicros)) {
             series(partition).acknowledged(publisher, partition, offset, intendedMicros, latencyMicros);
         }
@@ -234,6 +249,7 @@ final class FaultFigures implements TrafficListener {
                 fired,
                 sinceStart.longestMs(),
                 sinceEnd.longestMs(),
+                publishersSinceEnd.longestMs(),
                 phase(course, from - 1, Math.max(to, from - 1 + WINDOW_SECONDS)),
                 settled < (int) during.to() ? phase(course, settled, (int) during.to()) : null,
                 phase(course, (int) during.to(), Math.min(nextFault, (int) during.to() + MARGIN_SECONDS)),

@@ -217,6 +217,7 @@ public record RunReport(
 
     /**
      * @param resumeAfterEndMs the longest that any partition took to deliver again, from the fault's end
+     * @param servedAfterEndMs the longest that any publisher waited for its first acknowledgement, from then
      * @param settled from 5 s into a lie, or 3 s into another fault; null if it is over by then
      * @param othersDeposed partitions that lost a leader who was not listed; null unless the fault aims at that
      */
@@ -228,6 +229,7 @@ public record RunReport(
             long fired,
             double resumeMs,
             double resumeAfterEndMs,
+            double servedAfterEndMs,
             Phase during,
             @Nullable Phase settled,
             Phase after,

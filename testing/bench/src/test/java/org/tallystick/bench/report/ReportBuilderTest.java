@@ -350,6 +350,17 @@ class ReportBuilderTest {
     }
 
     @Test
+    void theLastPublisherToBeAcknowledgedSaysWhenAllWereServed() throws IOException {
+        ackMicros = message -> new Interval(39, 62).contains(message.intendedMicros())
+                ? 62 * SECOND - message.intendedMicros()
+                : 5000;
+
+        RunReport report = run(LIVE, PAUSE, (_, _, _) -> 10_000);
+
+        assertThat(report.faults().getFirst().servedAfterEndMs()).isEqualTo(2000);
+    }
+
+    @Test
     void anOutageShowsInTheGoodputTheBacklogAndTheSlowestPartition() throws IOException {
         ackMicros = message -> new Interval(40, 60.5).contains(message.intendedMicros())
                 ? 60_500_000 - message.intendedMicros()
