@@ -32,6 +32,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.DeletionRequest;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.KeyRegistry;
@@ -116,6 +117,19 @@ public final class AdminEngine {
                 catalog -> record.approval().isValidIn(catalog.roster())
                         ? MotionEffect.of(record.motion().changes(), catalog).objection()
                         : "it is not signed by the present authority key of a member");
+    }
+
+    /** Likewise while an earlier request's proposal is open. */
+    public CompletableFuture<Decision> request(DeletionRequest request) {
+        return submit(
+                request,
+                "request",
+                catalog -> catalog.decisions()
+                        .openedBy(
+                                request,
+                                Math.max(scheduler.wallMillis(), catalog.head().timeMillis()))
+                        .filter(decision -> request.objectionTo(app, catalog) == null),
+                catalog -> request.objectionTo(app, catalog));
     }
 
     /** Likewise for a vote that has been counted already. */
