@@ -158,7 +158,8 @@ final class MemberAdmission {
             return;
         }
         long creditBytes = creditBytes();
-        long probeMicros = Math.min(Math.max(overtakingMicros(), admittedAtMicros - oldestMicros()), NodeDurations.PROBE_MICROS);
+        long probeMicros =
+                Math.min(Math.max(overtakingMicros(), admittedAtMicros - oldestMicros()), NodeDurations.PROBE_MICROS);
         boolean isProbeDue = creditBytes > 0 && nowMicros - admittedAtMicros > probeMicros;
         var passedOver = new ArrayList<Place>();
         while (!line.isEmpty() && (heldBytes < creditBytes || isProbeDue)) {

@@ -59,9 +59,11 @@ public final class Shortage {
      */
     void stepDownIfLeftBehind(boolean isCaughtUp) {
         boolean isJustBack = !isAway() && env.since(awayUntil) < Timings.LEFT_BEHIND_MICROS;
-        if (isCaughtUp && strain.cpuMicros() > Timings.LEADER_STALL_MICROS
+        if (isCaughtUp
+                && strain.cpuMicros() > Timings.LEADER_STALL_MICROS
                 && !isJustBack
-                && usual.others().stream().filter(this::isFitAndFarAhead).count() >= env.seat().quorum()) {
+                && usual.others().stream().filter(this::isFitAndFarAhead).count()
+                        >= env.seat().quorum()) {
             stepDown("it is short of CPU, and a quorum has left it behind");
         }
     }

@@ -63,7 +63,9 @@ class PeersTest {
         assertThat(isAwayAfterALook()).isTrue();
 
         bare.now += 2 * Timings.RETURN_STEP_MICROS;
-        assertThat(isAwayAfterALook()).as("it serves for a while once it is back").isFalse();
+        assertThat(isAwayAfterALook())
+                .as("it serves for a while once it is back")
+                .isFalse();
     }
 
     @Test

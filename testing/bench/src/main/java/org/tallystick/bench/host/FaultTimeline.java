@@ -58,7 +58,9 @@ final class FaultTimeline {
         nodes.end(fault);
         System.err.printf(
                 "%.1f s: %s %s ends%n", clock.micros() / 1e6, fault.action().label(), fault.members());
-        int[] after = fault.action() == Fault.SPAM || fault.action() == Fault.SLANDER ? nodes.leaders(layout.topics()) : new int[0];
+        int[] after = fault.action() == Fault.SPAM || fault.action() == Fault.SLANDER
+                ? nodes.leaders(layout.topics())
+                : new int[0];
         return Optional.of(
                 new HostResult.FaultRecord(fault.index(), nodes.fired(fault), from, to, leaders.join(), after));
     }

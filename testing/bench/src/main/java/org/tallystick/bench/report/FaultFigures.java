@@ -89,7 +89,10 @@ final class FaultFigures implements TrafficListener {
         ledByListed = new Series(shown, during);
         ledByOthers = new Series(shown, during);
         othersDuring = seconds((int) Math.max(0, Math.ceil(Math.min(last, during.to()) - during.from()) + 1));
-        int copies = IntStream.range(0, layout.partitionCount()).map(partition -> layout.streamOf(partition).copies()).max().orElse(0);
+        int copies = IntStream.range(0, layout.partitionCount())
+                .map(partition -> layout.streamOf(partition).copies())
+                .max()
+                .orElse(0);
         sinceStart = new Resumption(copies * layout.partitionCount());
         sinceEnd = new Resumption(copies * layout.partitionCount());
         publishersSinceEnd = new Resumption(layout.publishers().size());

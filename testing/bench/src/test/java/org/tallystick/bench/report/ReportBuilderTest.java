@@ -351,9 +351,8 @@ class ReportBuilderTest {
 
     @Test
     void theLastPublisherToBeAcknowledgedSaysWhenAllWereServed() throws IOException {
-        ackMicros = message -> new Interval(39, 62).contains(message.intendedMicros())
-                ? 62 * SECOND - message.intendedMicros()
-                : 5000;
+        ackMicros = message ->
+                new Interval(39, 62).contains(message.intendedMicros()) ? 62 * SECOND - message.intendedMicros() : 5000;
 
         RunReport report = run(LIVE, PAUSE, (_, _, _) -> 10_000);
 
