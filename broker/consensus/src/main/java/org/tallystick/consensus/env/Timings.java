@@ -71,9 +71,6 @@ public final class Timings {
     /** A node steps down once it has been short of CPU for this long, less twice its backlog, or of disk for twice this. A hiccup ends sooner. */
     public static final long SHORTAGE_MICROS = 400 * MILLISECOND;
 
-    /** A busy node that has lacked for this long what a quorum has steps down. It outlasts the turns of two liars at supplying that. */
-    public static final long LEFT_BEHIND_MICROS = 3 * SECOND;
-
     // Trust.
 
     /** How long a member that was late while it was being heard leads nothing. */

@@ -67,7 +67,6 @@ public final class Lag {
                     .removeIf(entry ->
                             !renew(entry.getValue(), certified.get(entry.getKey())) || catalog.isLost(entry.getKey()));
         }
-        shortage.stepDownIfLeftBehind(peers.isCaughtUp());
         if (shortage.mayStayAway() && isOutrun()) {
             shortage.stayAway();
         }

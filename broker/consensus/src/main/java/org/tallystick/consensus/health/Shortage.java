@@ -52,28 +52,6 @@ public final class Shortage {
         }
     }
 
-    /**
-     * Call it at each heartbeat. In an overload all are strained, so that no node seems far shorter than the rest. One that a quorum
-     * has left behind steps down all the same, or its clients would wait ever longer. Liars can keep a node behind, but more than f
-     * of that quorum are honest and take slices. Should all step down at once, each serves for a while before it does so again (P8).
-     */
-    void stepDownIfLeftBehind(boolean isCaughtUp) {
-        boolean isJustBack = !isAway() && env.since(awayUntil) < Timings.LEFT_BEHIND_MICROS;
-        if (isCaughtUp
-                && strain.cpuMicros() > Timings.LEADER_STALL_MICROS
-                && !isJustBack
-                && usual.others().stream().filter(this::isFitAndFarAhead).count()
-                        >= env.seat().quorum()) {
-            stepDown("it is short of CPU, and a quorum has left it behind");
-        }
-    }
-
-    private boolean isFitAndFarAhead(Peer peer) {
-        return peer.saysFit
-                && env.since(peer.heardAt) < Timings.LEFT_BEHIND_MICROS
-                && peer.claims.values().stream().anyMatch(claim -> env.since(claim.since) > Timings.LEFT_BEHIND_MICROS);
-    }
-
     private void stepDown(String reason) {
         if (!isAway()) {
             relapses.onTrouble(env.since(awayUntil));

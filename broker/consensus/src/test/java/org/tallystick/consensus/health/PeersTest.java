@@ -52,50 +52,6 @@ class PeersTest {
         assertThat(lateness.ownsUpToStrain(1)).isTrue();
     }
 
-    @Test
-    void aBusyNodeStepsDownOnceAQuorumOfFitPeersHasLeftItBehind() {
-        fallBehindAll();
-        beShortOfCpu();
-        peers.others().subList(0, 4).forEach(peer -> peer.saysFit = true);
-        assertThat(isAwayAfterALook()).as("without it they are no quorum").isFalse();
-
-        peers.others().get(4).saysFit = true;
-        assertThat(isAwayAfterALook()).isTrue();
-
-        bare.now += 2 * Timings.RETURN_STEP_MICROS;
-        assertThat(isAwayAfterALook())
-                .as("it serves for a while once it is back")
-                .isFalse();
-    }
-
-    @Test
-    void aNodeWithCpuToSpareDoesNotStepDownForBeingBehind() {
-        fallBehindAll();
-        peers.others().forEach(peer -> peer.saysFit = true);
-
-        assertThat(isAwayAfterALook()).isFalse();
-    }
-
-    private void fallBehindAll() {
-        var claim = new Peer.Claim();
-        claim.since = bare.now;
-        peers.others().forEach(peer -> peer.claims.put(1, claim));
-        bare.now += Timings.LEFT_BEHIND_MICROS + 1;
-        peers.others().forEach(peer -> peer.heardAt = bare.now);
-    }
-
-    private void beShortOfCpu() {
-        for (int turn = 0; turn < 8; turn++) {
-            strain.onTurnEnded(bare.now - Timings.TICK_MICROS);
-            strain.onTurnBegun();
-        }
-    }
-
-    private boolean isAwayAfterALook() {
-        shortage.stepDownIfLeftBehind(true);
-        return shortage.isAway();
-    }
-
     private static void queueUp(Peer peer) {
         peer.queueMicros = Timings.LEADER_STALL_MICROS;
         peer.strainMicros = peer.queueMicros;
