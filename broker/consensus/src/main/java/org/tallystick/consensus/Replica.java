@@ -193,7 +193,7 @@ public final class Replica {
         waves = new Waves(clock, seat.member(), sendInterval::micros);
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
-        flushes = new FlushTimer(env, core, disk, strain, waves, sendInterval);
+        flushes = new FlushTimer(env, core, disk, strain, waves);
         var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
@@ -541,7 +541,6 @@ public final class Replica {
         strain.setHeldUp(requestTimers.heldUpMicros());
         requestTimers.measureLeaders();
         peers.update(core.amnesia().remembersItsVotes());
-        sendInterval.setQuorumBare(peers.isQuorumBare());
         if (wasCutOff && peers.standing() != Standing.CUT_OFF) {
             // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
             partitions.all().forEach(core::abandonProposals);

@@ -33,14 +33,13 @@ final class AdmissionController {
     private final ServingHost host;
     private final MemberAdmission[] members;
     private final MemberAdmission own;
-    private final AdmissionSizes forGuests;
     private volatile long queueMicros;
     private volatile boolean isAwaited;
 
     AdmissionController(Seat seat, ServingHost host, ServingCounters counters) {
         this.host = host;
         AdmissionSizes sizes = host.admissionSizes();
-        forGuests = new AdmissionSizes(
+        var forGuests = new AdmissionSizes(
                 sizes.connectionFloorBytes(),
                 sizes.memberFloorBytes() / GUEST_DIVISOR,
                 sizes.burstBytes() / GUEST_DIVISOR);
@@ -48,14 +47,6 @@ final class AdmissionController {
         Arrays.setAll(
                 members, member -> new MemberAdmission(host, counters, member == seat.member() ? sizes : forGuests));
         own = members[seat.member()];
-    }
-
-    /** One busy publisher cannot spread over the rest. So while its node really is missed, it gets what it had at home. */
-    synchronized void onMissed(long missed) {
-        for (int member = 0; member < members.length; member++) {
-            boolean getsAll = members[member].equals(own) || (missed >> member & 1) != 0;
-            members[member].sizes = getsAll ? own.sizes : forGuests;
-        }
     }
 
     AdmissionQueue newQueue(AppId app) {

@@ -40,12 +40,12 @@ final class MemberAdmission {
     private record Place(AdmissionQueue queue, boolean holdsCredits, long sinceMicros) {}
 
     final DelayTargets targets = new DelayTargets();
-    AdmissionSizes sizes;
     long heldBytes;
     long waitingBytes;
 
     private final ServingHost host;
     private final ServingCounters counters;
+    private final AdmissionSizes sizes;
     /** Oldest first. */
     private final SequencedMap<Position, List<Loan>> underWay = new LinkedHashMap<>();
     /** A connection that had nothing under way goes first, as it cannot have caused the wait. Then the oldest slice does. */

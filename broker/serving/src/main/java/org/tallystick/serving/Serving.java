@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
@@ -40,29 +39,12 @@ public final class Serving {
         final AtomicLong backlogBytes = new AtomicLong();
         boolean hasMissedTurns;
 
-        /** Only while the quorum is bare. */
-        @Nullable
-        GuestShedding shedding;
-
         Mailbox(Shard shard) {
             this.shard = shard;
-        }
-
-        void measureWait() {
-            GuestShedding measured = shedding;
-            if (measured != null && !hasMissedTurns) {
-                long postedAtMicros = shard.host.nowMicros();
-                shard.thread.execute(() -> {
-                    measured.onTurn(postedAtMicros, shard.host.nowMicros());
-                    shard.settle();
-                });
-            }
         }
     }
 
     private final int groupId;
-    private final int self;
-    private final int spareMembers;
     private final Catalog catalog;
     private final Permissions permissions;
     private final PlacementIndex placements = new PlacementIndex();
@@ -70,14 +52,10 @@ public final class Serving {
     private final ServingCounters servingCounters = new ServingCounters();
     private final AdmissionController admission;
     private final List<Mailbox> mailboxes = new ArrayList<>();
-    private final Clumps clumps = new Clumps();
     private Standing standing = Standing.CATCHING_UP;
     private TurnOutput turn = new TurnOutput();
     private long certifiedRecords;
     private long latestBatchMillis;
-
-    /** True while every quorum needs all who are left, so that a pause at any of them makes a clump. */
-    private boolean isQuorumBare;
 
     /** Makes one shard for each thread. {@code recovered} is what the replica starts from. */
     public Serving(
@@ -88,8 +66,6 @@ public final class Serving {
             ServingHost host,
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
-        self = seat.member();
-        spareMembers = seat.size() - seat.quorum();
         admission = new AdmissionController(seat, host, servingCounters);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
@@ -196,16 +172,6 @@ public final class Serving {
 
     /** See {@link Effects#missed}. */
     public void missed(long members) {
-        boolean wasBare = isQuorumBare;
-        isQuorumBare = Long.bitCount(members) >= spareMembers;
-        if (isQuorumBare != wasBare) {
-            for (Mailbox mailbox : mailboxes) {
-                Shard shard = mailbox.shard;
-                mailbox.shedding =
-                        isQuorumBare ? new GuestShedding(self, shard.sessions, shard.host.nowMicros()) : null;
-            }
-        }
-        admission.onMissed(members);
         notice(shard -> shard.standbys.onMissed(members));
     }
 
@@ -238,22 +204,6 @@ public final class Serving {
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
         boolean hasNews = turn.sizeBytes > 0;
-        if (isQuorumBare && turn.batchCount > 0) {
-            mailboxes.forEach(Mailbox::measureWait);
-        }
-        for (TurnOutput part : isQuorumBare ? clumps.split(turn) : List.of(turn)) {
-            handOver(part, hasNews);
-        }
-        if (hasNews) {
-            if (turn.records > 0) {
-                certifiedRecords += turn.records;
-                latestBatchMillis = turn.batches[turn.batchCount - 1].timeMillis();
-            }
-            turn = new TurnOutput();
-        }
-    }
-
-    private void handOver(TurnOutput output, boolean hasNews) {
         // The first shard that gets the turn also gives its credits back, which spares this thread a look at every
         // slice.
         boolean isAdmissionTold = false;
@@ -261,11 +211,18 @@ public final class Serving {
             if (mailbox.hasMissedTurns) {
                 restartIfDrained(mailbox);
             } else if (hasNews) {
-                isAdmissionTold |= post(mailbox, output, !isAdmissionTold);
+                isAdmissionTold |= post(mailbox, turn, !isAdmissionTold);
             }
         }
         if (!isAdmissionTold && (hasNews || admission.isAwaited())) {
-            admission.onTurn(output);
+            admission.onTurn(turn);
+        }
+        if (hasNews) {
+            if (turn.records > 0) {
+                certifiedRecords += turn.records;
+                latestBatchMillis = turn.batches[turn.batchCount - 1].timeMillis();
+            }
+            turn = new TurnOutput();
         }
     }
 

@@ -50,9 +50,6 @@ public final class Session {
     private boolean isUnsettled;
     private boolean isClosed;
 
-    /** Its deliveries and acknowledgements since {@link GuestShedding} last looked. */
-    long gatheredCount;
-
     Session(Shard shard, AppId app, ClientLink link) {
         this.shard = shard;
         this.app = app;
@@ -156,7 +153,6 @@ public final class Session {
     }
 
     private void gather(ToClient message, int bytes) {
-        gatheredCount++;
         if (gatheredBytes + bytes > MAX_GATHERED_BYTES) {
             sendGathered();
         }

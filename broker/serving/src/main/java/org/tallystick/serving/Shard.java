@@ -62,7 +62,7 @@ public final class Shard {
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
     int standingChanges;
 
-    final Set<Session> sessions = new LinkedHashSet<>();
+    private final Set<Session> sessions = new LinkedHashSet<>();
     private final ArrayDeque<Session> unsettled = new ArrayDeque<>();
     private boolean isSettling;
     private boolean isLeaving;

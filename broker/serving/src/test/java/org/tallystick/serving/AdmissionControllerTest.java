@@ -334,18 +334,6 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void guestsGetMoreCreditsWhileTheirNodeIsMissed() {
-        Submission stuck = node.slice(node.guest, node.guest.keys().signing(), FROZEN, 7, List.of(new byte[100_000]));
-        IntStream.range(0, 100).forEach(_ -> node.connect(node.guest).publish(stuck));
-        int usual = node.submitted.size();
-
-        node.serving.missed(0b10);
-        node.syncAndRun();
-
-        assertThat(node.submitted).hasSizeBetween(usual + 1, AdmissionController.GUEST_DIVISOR * usual);
-    }
-
-    @Test
     void aMembersVoteDoesNotWaitBehindItsAppsTrafficButGoesInAlone() {
         Submission stuck =
                 node.slice(node.customs, node.customs.keys().signing(), FROZEN, 7, List.of(new byte[10_000]));

@@ -35,7 +35,6 @@ public final class FlushTimer {
     private final DiskState disk;
     private final Strain strain;
     private final Waves waves;
-    private final SendInterval interval;
     private final TokenBucket bucket;
     private long lingerUntil = Long.MAX_VALUE;
     private long holdUntil = Long.MAX_VALUE;
@@ -46,14 +45,13 @@ public final class FlushTimer {
     private long writtenAheadBytes;
     private long flushedAt = Clock.NEVER;
 
-    public FlushTimer(Environment env, Core core, DiskState disk, Strain strain, Waves waves, SendInterval interval) {
+    public FlushTimer(Environment env, Core core, DiskState disk, Strain strain, Waves waves) {
         clock = env.clock();
         effects = env.effects();
         this.core = core;
         this.disk = disk;
         this.strain = strain;
         this.waves = waves;
-        this.interval = interval;
         bucket = new TokenBucket(() -> Math.ceilDiv(2 * waves.intervalMicros(), FLUSHES_IN_TWO_WAVES), BURST);
     }
 
@@ -104,9 +102,6 @@ public final class FlushTimer {
     }
 
     private long statementsDueAt(boolean hasPrepares, long leadersVotedFor) {
-        if (interval.isHurried()) {
-            return bucket.nextAt();
-        }
         boolean lacksSome = (underWay & ~leadersVotedFor) != 0 && clock.since(flushedAt) < waves.intervalMicros();
         long dueAt = Math.max(bucket.nextAt(), lacksSome ? holdUntil : Clock.NEVER);
         return hasPrepares ? Math.max(dueAt, waves.gathersUntil()) : dueAt;

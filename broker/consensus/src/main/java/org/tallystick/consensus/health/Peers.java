@@ -260,12 +260,6 @@ public final class Peers {
         }
     }
 
-    /** True if so many members are absent that every quorum needs all the others. */
-    public boolean isQuorumBare() {
-        return absent != 0
-                && env.seat().size() - Long.bitCount(absent) == env.seat().quorum();
-    }
-
     public long unfit() {
         return unfit;
     }

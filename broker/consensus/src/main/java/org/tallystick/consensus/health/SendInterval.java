@@ -13,8 +13,6 @@ public final class SendInterval {
 
     private static final long MAX_STRETCH = 3;
 
-    private static final long HURRY_DIVISOR = 2;
-
     private static final int SAMPLES = 128;
 
     private final long leastMicros;
@@ -22,8 +20,6 @@ public final class SendInterval {
     private long dueAt = Long.MAX_VALUE;
     private long latenessSum;
     private long risenAt = Clock.NEVER;
-    private boolean isQuorumBare;
-    private boolean isShortOfCpu;
 
     public SendInterval(long leastMicros) {
         this.leastMicros = leastMicros;
@@ -31,19 +27,7 @@ public final class SendInterval {
     }
 
     public long micros() {
-        return isHurried() ? micros / HURRY_DIVISOR : micros;
-    }
-
-    public void setQuorumBare(boolean isBare) {
-        isQuorumBare = isBare;
-    }
-
-    /**
-     * With f members absent, every round waits for the slowest of the rest, and any one's pause stops all. But there are fewer envelopes
-     * to check too. So a node that is not short of CPU spends that on shorter waits. See journal/slow-lines-and-bare-quorums.md.
-     */
-    boolean isHurried() {
-        return isQuorumBare && !isShortOfCpu;
+        return micros;
     }
 
     public void onTurnEnded(long nextDueAt) {
@@ -59,7 +43,6 @@ public final class SendInterval {
             long excess = Math.max(0, latenessSum / SAMPLES - Timings.USUAL_LATENESS_MICROS);
             long stretch = TIMES_LATENESS * excess / Timings.PACE_STEP_MICROS * Timings.PACE_STEP_MICROS;
             long wanted = Math.min(leastMicros + stretch, MAX_STRETCH * leastMicros);
-            isShortOfCpu = wanted > leastMicros;
             if (wanted < micros) {
                 micros = wanted;
             } else if (wanted > micros && now - risenAt >= Timings.PACE_RISE_MICROS) {

@@ -35,15 +35,6 @@ class SendIntervalTest {
         assertThat(sendInterval.micros()).isEqualTo(12_000);
     }
 
-    @Test
-    void aBareQuorumHalvesItUnlessCpuIsShort() {
-        sendInterval.setQuorumBare(true);
-        assertThat(sendInterval.micros()).isEqualTo(4_000);
-
-        takeTurns(100, 4_000);
-        assertThat(sendInterval.micros()).isEqualTo(12_000);
-    }
-
     private void takeTurns(int count, long lateMicros) {
         for (int i = 0; i < count; i++) {
             sendInterval.onTurnEnded(now + 1_000);

@@ -20,7 +20,7 @@ public record MemberChange(int group, int member, String memberName, Reason reas
         CANNOT_SERVE,
         /** It says that its disk is too full to take publishes. */
         DISK_FULL,
-        /** It says that it is about to stop, or that it has too many of a failed member's clients. */
+        /** It says that it is about to stop. */
         STOPPING,
         /** It sent something that fails verification. */
         LYING,

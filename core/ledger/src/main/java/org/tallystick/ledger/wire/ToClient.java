@@ -288,7 +288,7 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
-    /** The node will stop within seconds, or has too many guests. It serves as usual meanwhile. On a new connection it comes first. */
+    /** The node will stop within seconds, and serves as usual until then. On a new connection it comes first. */
     record Leaving() implements ToClient {
         @Override
         public void write(ByteWriter out) {
