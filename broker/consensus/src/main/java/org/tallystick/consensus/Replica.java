@@ -476,6 +476,11 @@ public final class Replica {
         }
     }
 
+    /** This node has begun to drop all that the member sends, so it need not wait to find that member silent. */
+    public void onIgnoring(int member) {
+        peers.onIgnored(peers.get(member));
+    }
+
     /** The flush last asked for is on the disk, and these came of it. */
     public void onFlushed(List<Envelope> envelopes) {
         strain.onSynced();

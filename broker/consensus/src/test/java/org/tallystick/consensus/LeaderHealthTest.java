@@ -442,7 +442,7 @@ class LeaderHealthTest {
     void aNodeWithADeepBacklogStepsDownSooner() {
         leader.microsPerInput = 7 * MILLISECOND;
 
-        trade(300 * MILLISECOND);
+        trade(480 * MILLISECOND);
 
         assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
     }

@@ -24,9 +24,10 @@ public final class Shortage {
     private final UsualDelay usual;
     private final Relapses relapses = new Relapses();
     private long copedAt = Clock.NEVER;
-    private long unheardSince = Long.MAX_VALUE;
     private long shortAt = Clock.NEVER;
     private long awayUntil = Clock.NEVER;
+    private long unheardSince = Long.MAX_VALUE;
+    private boolean isUnheard;
 
     public Shortage(Environment env, Strain strain, DiskState disk, UsualDelay usual) {
         this.env = env;
@@ -43,22 +44,22 @@ public final class Shortage {
                 : Timings.SHORTAGE_MICROS - BACKLOGS_PER_SLICE * excessMicros;
         if (!isCaughtUp || !(disk.isBehind() || excessMicros > 0)) {
             copedAt = env.now();
-        } else if (isAway() || env.since(copedAt) > toleratedMicros) {
-            stepDown(disk.isBehind() ? "it is short of disk speed" : "it is short of CPU");
+        } else if (isShort() || env.since(copedAt) > toleratedMicros) {
+            if (!isShort()) {
+                relapses.onTrouble(env.since(awayUntil));
+                env.effects()
+                        .note("This node steps down until it keeps up again: it is short of "
+                                + (disk.isBehind() ? "disk speed." : "CPU."));
+            }
+            shortAt = env.now();
+            stayAway();
         }
         unheardSince = isCaughtUp && isMissedByAQuorum ? Math.min(unheardSince, env.now()) : Long.MAX_VALUE;
-        if (unheardSince < env.now() - HEARTBEATS_UNHEARD * env.tuning().heartbeatMicros()) {
-            stepDown("a quorum of its peers does not hear it");
+        boolean wasUnheard = isUnheard;
+        isUnheard = unheardSince < env.now() - HEARTBEATS_UNHEARD * env.tuning().heartbeatMicros();
+        if (isUnheard && !wasUnheard) {
+            env.effects().note("This node steps down until its peers hear it again: a quorum of them misses it.");
         }
-    }
-
-    private void stepDown(String reason) {
-        if (!isAway()) {
-            relapses.onTrouble(env.since(awayUntil));
-            env.effects().note("This node steps down until it keeps up again: " + reason + ".");
-        }
-        shortAt = env.now();
-        stayAway();
     }
 
     /**
@@ -79,7 +80,7 @@ public final class Shortage {
      * behind for ever, and nobody would be left to take a slice (P8).
      */
     boolean mayStayAway() {
-        return isAway() && env.since(shortAt) < Timings.SENTENCE_MICROS;
+        return isShort() && env.since(shortAt) < Timings.SENTENCE_MICROS;
     }
 
     void stayAway() {
@@ -87,6 +88,10 @@ public final class Shortage {
     }
 
     public boolean isAway() {
+        return isShort() || isUnheard;
+    }
+
+    private boolean isShort() {
         return env.now() < awayUntil;
     }
 }

@@ -52,6 +52,17 @@ class PeersTest {
         assertThat(lateness.ownsUpToStrain(1)).isTrue();
     }
 
+    @Test
+    void aPeerThatIsBeingIgnoredIsMissedAndOutOfTouchAtOnce() {
+        hearAll();
+
+        peers.onIgnored(peers.get(2));
+        standingAfter(0);
+
+        assertThat(peers.isAlive(2)).isFalse();
+        assertThat(peers.beats.missed()).isEqualTo(1L << 2);
+    }
+
     private static void queueUp(Peer peer) {
         peer.queueMicros = Timings.LEADER_STALL_MICROS;
         peer.strainMicros = peer.queueMicros;

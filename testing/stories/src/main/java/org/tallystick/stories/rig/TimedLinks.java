@@ -264,7 +264,9 @@ final class TimedLinks implements PeerSender {
         }
 
         private void penalize() {
-            offences.get(sender).add(rig.world.nowMicros());
+            if (offences.get(sender).add(rig.world.nowMicros())) {
+                inbox.add(replica -> replica.onIgnoring(sender));
+            }
         }
 
         private boolean isIgnored() {
