@@ -21,12 +21,14 @@ import org.tallystick.cold.segment.SegmentDirectory;
 import org.tallystick.cold.segment.SegmentDraft;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.LogStart;
 
 class ColdFolderTest extends ColdHistoryContract {
     @Override
@@ -135,6 +137,22 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aLogThatLaterRecoveriesGaveUpStillReadsItsSegmentsFromBeforeAnEarlierOne() throws IOException {
+        grow(2, Retention.DEFAULT);
+        log.recover();
+        grow(2, Retention.DEFAULT);
+        goCold();
+
+        log.beLeftAstrayBy(2);
+        log.beLeftAstrayBy(3);
+        node.follow();
+
+        assertThatAllIsAnsweredAsByThePeer();
+        restartOn("data", ColdNode.SEAL);
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
     void aLostBranchExpiresThoughTheLogNeverReachesItsHeights() throws IOException {
         log.publish(300, 1000);
         grow(3, Retention.DEFAULT);
@@ -159,6 +177,48 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aFolderOfALostBranchDeletesNothingThatWasLoggedSinceTheRecovery() throws IOException {
+        log.publish(300, 1000);
+        log.recover();
+        grow(3, Retention.DEFAULT);
+        goCold();
+        List<String> segments = objects.segments();
+
+        log.close();
+        log = new PeersLog(folder.resolve("lost"));
+        log.publish(300, 1000);
+        log.publish(100, 999);
+        restartOn("restored", ColdNode.SEAL);
+        grow(4, new Retention(Retention.UNLIMITED, 500_000));
+
+        assertThat(node.store.startHeight(PARTITION)).isGreaterThan(600);
+        assertThat(objects.segments()).containsAll(segments);
+    }
+
+    @Test
+    void aPeerMovesARestoredFoldersStartNoFurtherThanItsStoreHasBeenTrimmed() throws IOException {
+        grow(5, Retention.DEFAULT);
+        log.recover();
+        List<List<JournalRecord>> backup = List.copyOf(log.flushes);
+        grow(1, new Retention(Retention.UNLIMITED, 2_500_000));
+        LogStart own = node.store.logStart(PARTITION).orElseThrow();
+        log.checkpoint(new Retention(Retention.UNLIMITED, 1_000_000));
+        LogStart further = log.store.logStart(PARTITION).orElseThrow();
+        restartOn("restored", ColdNode.SEAL);
+        backup.forEach(node.store::appendAndSync);
+
+        assertThat(further.snapshot().height())
+                .isStrictlyBetween(own.snapshot().height(), node.store.height(PARTITION));
+        assertThat(node.cold().startGiven(further).map(LogStart::snapshot)).contains(own.snapshot());
+        for (String key : List.copyOf(objects.keys)) {
+            if (key.contains("/starts/")) {
+                objects.delete(key);
+            }
+        }
+        assertThat(node.cold().startGiven(further)).isEmpty();
+    }
+
+    @Test
     void noSegmentIsDeletedUntilItsTrimPointHasBeenReadBack() {
         grow(4, Retention.DEFAULT);
         goCold();
@@ -175,13 +235,12 @@ class ColdFolderTest extends ColdHistoryContract {
 
     @Test
     void anOutageDoesNotStopARecoveryAndIsNotedOnce() {
+        grow(1, Retention.DEFAULT);
         var notes = new ArrayList<String>();
-        var starts = new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
-                .laterStartsOf(node.store, log.seat(), notes::add);
         objects.isDown = true;
 
-        assertThat(starts.apply(PARTITION)).isEmpty();
-        assertThat(starts.apply(PARTITION + 1)).isEmpty();
+        new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
+                .updateBackup(node.store, node.store, log.seat(), notes::add);
 
         assertThat(notes).singleElement().asString().contains("it is down", "run this command again");
     }

@@ -82,7 +82,7 @@ public final class Core {
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
         viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
-        counters = new PeerCounters(seat, epochs, groupCommit);
+        counters = new PeerCounters(seat, epochs, groupCommit, effects);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, counters, shared, effects);
         recoveries = new Recoveries(partitions, epochs, shared, effects);
         follower = seat.ordersGovernance()
@@ -208,6 +208,10 @@ public final class Core {
     /** The summary was made from certified batches. It counts only if they are those of this replica's own log. */
     public void onFullerSummary(Partition partition, LogSummary summary) {
         partition.learnMarks(summary);
+    }
+
+    public void onOwnTrimPoint(LogStart start) {
+        partitions.ifHosted(start.trim().partition(), partition -> partition.trimTo(start));
     }
 
     /** A group that does not order the governance log takes it from such ranges. Any other range is ignored. */

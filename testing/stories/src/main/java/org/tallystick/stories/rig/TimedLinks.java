@@ -77,6 +77,12 @@ final class TimedLinks implements PeerSender {
         }
     }
 
+    void penalize(int sender) {
+        if (offences.get(sender).add(rig.world.nowMicros())) {
+            inbound[sender][Lane.VOTES.ordinal()].inbox.add(replica -> replica.onIgnoring(sender));
+        }
+    }
+
     void setAbsent(long members) {
         absent = members;
     }
@@ -224,7 +230,7 @@ final class TimedLinks implements PeerSender {
                     inspectAside(message);
                 }
             } catch (InvalidProofException e) {
-                penalize();
+                penalize(sender);
             }
             node.chargeForSignatures();
         }
@@ -238,7 +244,7 @@ final class TimedLinks implements PeerSender {
                 try {
                     deliver(node.assembly().inspector().inspect(sender, message));
                 } catch (InvalidProofException e) {
-                    penalize();
+                    penalize(sender);
                 }
                 node.chargeForSignatures();
                 processor.handOff(this::resume);
@@ -261,12 +267,6 @@ final class TimedLinks implements PeerSender {
                             input.accept(replica);
                         }
                     };
-        }
-
-        private void penalize() {
-            if (offences.get(sender).add(rig.world.nowMicros())) {
-                inbox.add(replica -> replica.onIgnoring(sender));
-            }
         }
 
         private boolean isIgnored() {
