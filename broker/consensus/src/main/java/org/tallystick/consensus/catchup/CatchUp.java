@@ -39,7 +39,7 @@ public final class CatchUp {
     private static final long GRACE_IN_ROUND_MICROS = 4 * Timings.HEARTBEAT_MICROS;
 
     private static final long RESERVATION_MICROS = Timings.SILENCE_MICROS;
-    private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
+    static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
     private static final long REPLY_TIMEOUT_MICROS = 2 * Timings.SILENCE_MICROS;
     private static final long MAX_GIVEN_UP = Timings.LONGEST_DELAY_MICROS / REPLY_TIMEOUT_MICROS;
 
@@ -291,7 +291,7 @@ public final class CatchUp {
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
             if (partition != null
-                    && isDue(partition, entry.getValue(), isUnfit(peer.member) ? LEFT_TO_OTHERS_MICROS : 0)
+                    && isDue(partition, entry.getValue(), throttle.extraWaitMicros(peer.member))
                     && !isInInbox(partition, entry.getValue())
                     && !resumePoints.isAwaited(partition)
                     && tryReserve(partition, peer, reservationMicros)) {
@@ -331,17 +331,12 @@ public final class CatchUp {
                 && env.since(claim.since()) >= graceMicros(partition) + extraMicros;
     }
 
-    /** Such a peer may be frozen, starved or lying, and would keep a partition to itself for its whole turn. So others go first. */
-    private boolean isUnfit(int member) {
-        return (peers.unfit() >> member & 1) != 0;
-    }
-
     /**
      * How long a missing certificate may still be on its way. None is expected from a leader that this node does not hear, or does not
      * trust. And a batch that no quorum has prepared may be a rival of the one that was certified.
      */
     private long graceMicros(Partition partition) {
-        if (isUnfit(partition.leader())) {
+        if ((peers.unfit() >> partition.leader() & 1) != 0) {
             return 0;
         }
         Slot next = partition.slots().isEmpty() ? null : partition.slots().getFirst();

@@ -90,6 +90,11 @@ final class CatchUpThrottle {
         return allowanceMicros.tokens(env.now()) > 0;
     }
 
+    /** An unfit peer may be frozen, starved or lying, and would keep a partition to itself for its whole turn. So others go first. */
+    long extraWaitMicros(int member) {
+        return (peers.unfit() >> member & 1) != 0 ? CatchUp.LEFT_TO_OTHERS_MICROS : 0;
+    }
+
     /** A query is charged as a full reply, and what the reply lacks is given back. */
     void charge(long bytes) {
         allowanceMicros.spendExactly(env.now(), (double) bytes / BASE_BYTES_PER_MICRO);

@@ -98,10 +98,6 @@ public final class Peers {
         peer.owesSince = Long.MAX_VALUE;
     }
 
-    public void onIgnored(Peer peer) {
-        peer.heardAt = Math.min(peer.heardAt, env.now() - timeout.silenceMicros() - 1);
-    }
-
     public void onEnvelopeHeard() {
         beats.onEnvelopeHeard();
     }

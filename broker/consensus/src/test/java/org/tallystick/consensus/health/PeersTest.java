@@ -56,7 +56,7 @@ class PeersTest {
     void aPeerThatIsBeingIgnoredIsMissedAndOutOfTouchAtOnce() {
         hearAll();
 
-        peers.onIgnored(peers.get(2));
+        leaderTimeout.assumeSilent(2);
         standingAfter(0);
 
         assertThat(peers.isAlive(2)).isFalse();
