@@ -482,11 +482,6 @@ public final class Replica {
         }
     }
 
-    /** This node has begun to drop all that the member sends, so it need not wait to find that member silent. */
-    public void onIgnoring(int member) {
-        timeout.assumeSilent(member);
-    }
-
     /** The flush last asked for is on the disk, and these came of it. */
     public void onFlushed(List<Envelope> envelopes) {
         strain.onSynced();

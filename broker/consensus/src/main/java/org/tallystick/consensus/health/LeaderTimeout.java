@@ -98,12 +98,6 @@ public final class LeaderTimeout {
         return timesOf(partition).backOff(periodMicros());
     }
 
-    /** Treats the member as if it had already been silent for too long. */
-    public void assumeSilent(int member) {
-        Peer peer = usual.peer(member);
-        peer.heardAt = Math.min(peer.heardAt, env.now() - silenceMicros() - 1);
-    }
-
     /** A peer that is not heard for this long is out of touch. When every leader is slow, so are heartbeats. */
     long silenceMicros() {
         return Math.max(env.tuning().silenceMicros(), periodMicros());

@@ -15,8 +15,8 @@ class PeersTest {
     private final UsualDelay usual = new UsualDelay(bare.env, bare.core.epochs(), strain);
     private final LeaderTimeout leaderTimeout = new LeaderTimeout(bare.env, usual, false);
     private final Lateness lateness = new Lateness(bare.env, bare.core.epochs(), usual, leaderTimeout);
-    private final Shortage shortage = new Shortage(bare.env, strain, disk, usual);
-    private final Peers peers = new Peers(bare.env, leaderTimeout, usual, lateness, shortage);
+    private final Peers peers =
+            new Peers(bare.env, leaderTimeout, usual, lateness, new Shortage(bare.env, strain, disk, usual));
 
     @Test
     void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {
@@ -50,17 +50,6 @@ class PeersTest {
         hearAll();
         standingAfter(1);
         assertThat(lateness.ownsUpToStrain(1)).isTrue();
-    }
-
-    @Test
-    void aPeerThatIsBeingIgnoredIsMissedAndOutOfTouchAtOnce() {
-        hearAll();
-
-        leaderTimeout.assumeSilent(2);
-        standingAfter(0);
-
-        assertThat(peers.isAlive(2)).isFalse();
-        assertThat(peers.beats.missed()).isEqualTo(1L << 2);
     }
 
     private static void queueUp(Peer peer) {

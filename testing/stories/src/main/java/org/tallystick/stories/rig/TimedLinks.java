@@ -78,9 +78,7 @@ final class TimedLinks implements PeerSender {
     }
 
     void penalize(int sender) {
-        if (offences.get(sender).add(rig.world.nowMicros())) {
-            inbound[sender][Lane.VOTES.ordinal()].inbox.add(replica -> replica.onIgnoring(sender));
-        }
+        offences.get(sender).add(rig.world.nowMicros());
     }
 
     void setAbsent(long members) {
