@@ -47,4 +47,5 @@ The cores waited 1 s for the host in each run, and 22 s in the last.
 They took over a third more CPU, gained 1 to 2 ms of the median and nothing of the p99, and made a flood cost half as much again. They were measured only together, and the half pace is probably what cost the CPU.
 But the p99 was the purpose of all four, so all went, and are kept as [a patch](controls-for-a-bare-quorum.patch). With them went the misleading `STOPPING`. The rule for a leader that drags stays.
 
-The story's target is missed again, as it was before them: seed 4 has a p99 of 117 ms against 111, and the other twelve have 87 to 106 and meet theirs.
+The story's target is missed again, as it was before them: seed 8 has a p99 of 128 ms against 117, and seed 11 of 95 against 94. The other eleven meet theirs.
+The slowest message now takes 937 to 1,303 ms, so every seed meets that target.

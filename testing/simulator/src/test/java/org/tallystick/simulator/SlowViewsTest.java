@@ -73,6 +73,19 @@ class SlowViewsTest extends SevenMemberStory {
         assertAcknowledgedInTheEnd(publish("release"));
     }
 
+    /** Only the new view messages are slow, so no round trip shows the delay, and no leader falls silent. */
+    @Test
+    void theTimeoutGrowsUntilAViewThatInheritsALockCanStart() {
+        exchange.network().delay(25 * SECOND, (_, _, message) -> message instanceof NewViews);
+        Runnable mend = loseVotes(Phase.COMMIT, exchange.machines());
+        Publication release = publish("release");
+        exchange.runFor(SECOND / 10);
+        member(NORTH_PORT).cutPower();
+        mend.run();
+
+        assertAcknowledgedInTheEnd(release);
+    }
+
     @Test
     void aLeaderIsGivenLongerForACheckpointUntilItsViewCanStart() {
         Topic brief = topicWithACheckpointToCome();
