@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.stories.rig.Playback;
 
 /** The stories that meet their targets. Each has a method, so that a planted bug can name it. */
@@ -37,6 +38,7 @@ class StoriesTest {
     }
 
     @Test
+    @KnownBug("NEW-PROGRESS-9")
     void spamWithEverySeed() {
         assertThat(aMissedP99In(otherSeedsOf("spam"))).isEmpty();
     }

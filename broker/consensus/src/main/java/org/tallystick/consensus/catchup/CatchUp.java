@@ -39,7 +39,7 @@ public final class CatchUp {
     private static final long GRACE_IN_ROUND_MICROS = 4 * Timings.HEARTBEAT_MICROS;
 
     private static final long RESERVATION_MICROS = Timings.SILENCE_MICROS;
-    private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
+    static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
     private static final long REPLY_TIMEOUT_MICROS = 2 * Timings.SILENCE_MICROS;
     private static final long MAX_GIVEN_UP = Timings.LONGEST_DELAY_MICROS / REPLY_TIMEOUT_MICROS;
 
@@ -291,7 +291,7 @@ public final class CatchUp {
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
             if (partition != null
-                    && isDue(partition, entry.getValue())
+                    && isDue(partition, entry.getValue(), throttle.extraWaitMicros(peer.member))
                     && !isInInbox(partition, entry.getValue())
                     && !resumePoints.isAwaited(partition)
                     && tryReserve(partition, peer, reservationMicros)) {
@@ -326,8 +326,9 @@ public final class CatchUp {
         }
     }
 
-    private boolean isDue(Partition partition, Peer.Claim claim) {
-        return claim.height() > partition.certifiedHeight() && env.since(claim.since()) >= graceMicros(partition);
+    private boolean isDue(Partition partition, Peer.Claim claim, long extraMicros) {
+        return claim.height() > partition.certifiedHeight()
+                && env.since(claim.since()) >= graceMicros(partition) + extraMicros;
     }
 
     /**

@@ -260,12 +260,6 @@ public final class Peers {
         }
     }
 
-    /** True if so many members are absent that every quorum needs all the others. */
-    public boolean isQuorumBare() {
-        return absent != 0
-                && env.seat().size() - Long.bitCount(absent) == env.seat().quorum();
-    }
-
     public long unfit() {
         return unfit;
     }
@@ -296,7 +290,7 @@ public final class Peers {
         if (isCaughtUp() && !wasCaughtUp) {
             timeout.onCaughtUp();
         }
-        shortage.update(isCaughtUp());
+        shortage.update(isCaughtUp(), beats.isSelfMissedByAQuorum());
         Standing next = isCaughtUp() && shortage.isAway() ? Standing.CATCHING_UP : byHeights;
         isSelfFit = next == Standing.CURRENT && remembersItsVotes && !refusesToLead;
         if (next != standing) {
