@@ -109,14 +109,26 @@ final class NodeAudit implements NodeObserver {
 
     @Override
     public void onDamagedRead(DamagedHistoryException damage) {
-        machine.storage().onFailedRead(damage.toString());
+        if (!isALiarBehindTwoRecoveries()) {
+            machine.storage().onFailedRead(damage.toString());
+        }
     }
 
     @Override
     public void onDamageWaiting(List<Height> places) {
-        if (!places.isEmpty()) {
+        if (!places.isEmpty() && !isALiarBehindTwoRecoveries()) {
             machine.storage().onDamageFound(places.toString());
         }
+    }
+
+    /** A liar hides recoveries from its own node. After two, that node cannot tell which branch its segments from in between are of. */
+    private boolean isALiarBehindTwoRecoveries() {
+        if (machine.isHonest() || machine.storage().bucket() == null) {
+            return false;
+        }
+        var log = machine.store().localLog();
+        int known = log.enactedRecovery().number();
+        return log.partitions().stream().anyMatch(id -> log.branch(id).recovery() > known + 1);
     }
 
     @Override
