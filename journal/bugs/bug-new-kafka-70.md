@@ -35,7 +35,7 @@ A group now [logs no slice from before its last recovery](bug-new-client-42.md).
 ## The search
 
 The two ways above guess from what the claim has kept. But where the claim's group also holds the topic, the partition can say what is logged, because no slice from before the recovery gets in any more.
-So where a batch would have failed, the gateway reads the partition's last 16 minutes, and further back if the producer's publisher ID is older. It keeps a hash of each record of the app's idempotent producers.
+So where a batch would have failed, the gateway reads the partition from 16 minutes before the claim's last write ahead of the recovery, and further back if the producer's publisher ID is older. It keeps a hash of each record of the app's idempotent producers.
 A batch is sent if each of its records is either absent, or lies under the very number that it is about to get. Otherwise that producer is treated as before in that partition. After a recovery that lost nothing, every retry lies under its own numbers.
 
 The first draft had five holes, all found on paper.
@@ -51,6 +51,8 @@ The first draft had five holes, all found on paper.
 **A sixth hole was at first let stand, and a review refused that.** If a lost write has passed an ID on, and the next producer's records equal this one's, then this one's batch was acknowledged for those.
 So after a change of gateways, a batch whose numbers are used is taken for a retry only if those are certainly its run's. That alone would fail whatever was logged and not yet acknowledged when the outage began.
 A run that has logged 16 batches therefore keeps its ID for good, and the claim says so. At most four of a partition's eight IDs are kept. Short-lived producers still share one, so a start takes little more of the budget than before.
+
+**A further reading found a seventh.** The search began 16 minutes before the retry arrived. After a longer outage, a producer with no limit on its retries would have had a batch doubled that used to fail. The claim now carries the time to go back from.
 
 **What is left.** Batches fail as before if another group holds the topic, if the app may not read it, if it has trimmed part of that time, or if the search takes over a minute or a sixteenth of the heap. With 2 GiB that is 1.7 million records in all.
 They also fail if the gateway was replaced while a logged batch was unacknowledged, under a run that does not keep its ID. kafkajs is not searched for, since its retries have other timestamps.

@@ -39,7 +39,8 @@ public final class HandoverLog {
         RECOVERY_OF_MARKS(LostRuns.MAX_BYTES),
         LOST_TAKEOVER(LostRuns.MAX_BYTES),
         /** A value of format level 1 ends before it. */
-        OTHER_KEYS(LostRuns.MAX_BYTES);
+        OTHER_KEYS(LostRuns.MAX_BYTES),
+        LAST_UNDOUBTED_WRITE(Long.BYTES);
 
         public final int maxBytes;
 
@@ -88,7 +89,7 @@ public final class HandoverLog {
                                     in.list(MAX_ENTRIES, Page::read),
                                     in.list(MAX_ENTRIES_PER_WRITE, Entry::read),
                                     Stream.of(Note.values())
-                                            .map(note -> note == Note.OTHER_KEYS && in.remaining() == 0
+                                            .map(note -> note.compareTo(Note.OTHER_KEYS) >= 0 && in.remaining() == 0
                                                     ? new byte[0]
                                                     : in.bytes(note.maxBytes))
                                             .toList()));
@@ -224,6 +225,11 @@ public final class HandoverLog {
         if (pages.removeIf(page -> page.offset > keptOffset)) {
             appendAgain.run();
         }
+    }
+
+    /** It causes no write. */
+    void noteForNextWrite(Note note, byte[] bytes) {
+        notes.set(note.ordinal(), bytes);
     }
 
     /** For a note which says that no entry is missing. It could otherwise be written before them. */

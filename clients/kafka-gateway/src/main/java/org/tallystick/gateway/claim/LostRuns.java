@@ -30,7 +30,7 @@ record LostRuns(long recovery, long doubtedSinceMillis, List<Long> firstSparedId
 
     /** As a further holder goes on with it. */
     LostRuns alsoSparing(long firstId, long nowMillis) {
-        if (nowMillis - doubtedSinceMillis > LONGEST_DOUBT.toMillis()) {
+        if (hasPassedAt(nowMillis)) {
             return new LostRuns(recovery, doubtedSinceMillis, List.of());
         }
         Stream<Long> earlier = firstSparedIds.stream().skip(firstSparedIds.size() < MAX_HOLDERS ? 0 : 1);
@@ -38,6 +38,10 @@ record LostRuns(long recovery, long doubtedSinceMillis, List<Long> firstSparedId
                 recovery,
                 doubtedSinceMillis,
                 Stream.concat(earlier, Stream.of(firstId)).toList());
+    }
+
+    boolean hasPassedAt(long nowMillis) {
+        return nowMillis - doubtedSinceMillis > LONGEST_DOUBT.toMillis();
     }
 
     boolean doubts(long producerId, Duration recognisedFor, long nowMillis) {

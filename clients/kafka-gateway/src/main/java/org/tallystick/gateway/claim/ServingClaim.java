@@ -24,6 +24,8 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.ServedElsewhereException;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.roster.Address;
 
@@ -566,6 +568,7 @@ public final class ServingClaim {
 
     private CompletableFuture<Void> write(Version last) {
         long startNanos = System.nanoTime();
+        noteUnlessDoubted(last);
         var value =
                 new ClaimHolder(process, socket, key, handover.encode(), false, peers.isCluster() ? peers.own() : null);
         return register.replace(last, value.encode())
@@ -592,6 +595,25 @@ public final class ServingClaim {
                             handover.onWritten(written.offset());
                         },
                         thread);
+    }
+
+    /** The note stands still from a recovery until its doubt has passed. */
+    private void noteUnlessDoubted(Version last) {
+        LostRuns known = LostRuns.decode(handover.note(Note.RECOVERY));
+        long nowMillis = System.currentTimeMillis();
+        if (last.recovery() <= known.recovery()
+                && known.hasPassedAt(nowMillis)
+                && LostRuns.decode(handover.note(Note.LOST_TAKEOVER)).hasPassedAt(nowMillis)) {
+            handover.noteForNextWrite(
+                    Note.LAST_UNDOUBTED_WRITE,
+                    new ByteWriter().i64(last.timeMillis()).toArray());
+        }
+    }
+
+    /** A time before every outage whose recovery is in doubt, or 0. Like {@link #handover}, it is for this claim's thread, once confirmed. */
+    public long lastUndoubtedMillis() {
+        byte[] note = handover.note(Note.LAST_UNDOUBTED_WRITE);
+        return note.length == Long.BYTES ? Math.max(0, new ByteReader(note).i64()) : 0;
     }
 
     private void onLooked(long startNanos) {

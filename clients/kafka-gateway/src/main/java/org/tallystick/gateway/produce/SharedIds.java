@@ -135,9 +135,9 @@ final class SharedIds {
                 <= (run.wasSentLate(run.firstPosition) ? forgottenAtMillis(run.id) : run.id.expiresAtMillis);
     }
 
-    /** No earlier try of a batch that arrived then was sent before this time, and nothing at all under the run's ID. */
+    /** No earlier try of a batch that arrived then was sent before this time, however long the outage was, and nothing at all under the run's ID. */
     long firstUseMillis(long arrivedAtMillis, @Nullable SequenceRun run) {
-        long firstTryMillis = arrivedAtMillis - halfLifeMillis;
+        long firstTryMillis = Math.min(arrivedAtMillis, claim.lastUndoubtedMillis()) - halfLifeMillis;
         return run == null ? firstTryMillis : Math.min(firstTryMillis, run.id.expiresAtMillis - 2 * halfLifeMillis);
     }
 

@@ -63,8 +63,8 @@ class RecoveredTopicTest {
                 .containsExactly(1);
     }
 
-    private void startGateway() {
-        gateway = rig.startGateway(port, app).awaitOutput("ready:");
+    private void startGateway(String... options) {
+        gateway = rig.startGateway(port, app, options).awaitOutput("ready:");
     }
 
     @AfterEach
@@ -136,6 +136,20 @@ class RecoveredTopicTest {
         assertThat(produce(2, 0, 1, "pay 100")).isEqualTo("UNKNOWN_SERVER_ERROR");
         assertThat(produce(1, 0, 19, "busy 19")).isEqualTo("19");
         assertThat(rig.log("orders")).hasSize(22);
+    }
+
+    /** The outage is longer than the minute for which retries are recognised here, and the minute by which clocks may differ. */
+    @Test
+    void theSearchReachesBackBeyondALongOutage() throws Exception {
+        gateway.close();
+        logUnderALostRun("a", 7, System.currentTimeMillis() + 600_000);
+        Thread.sleep(121_000);
+        backUp(rig);
+        restoreAndRecover(rig);
+        startGateway("--producer-idle 60");
+
+        assertThat(produce(1, 0, 0, "a")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produce(2, 0, 0, "b")).isEqualTo("1");
     }
 
     @Test
