@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.time.ClientTimings.RENEWAL_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -93,7 +94,8 @@ public final class TopicDirectory {
 
     private final LostDecisionsCheck lossCheck;
 
-    private final Set<String> renewing = new HashSet<>(2);
+    /** By topic. One that has rung is under way. */
+    private final Map<String, Scheduler.Alarm> renewals = new HashMap<>(0);
 
     private final Map<Integer, GovernanceReader> followers = new TreeMap<>();
     /** The following group that is asked first: drawn at random, and then the last that has helped. 0 until it is drawn. */
@@ -378,17 +380,31 @@ public final class TopicDirectory {
     /**
      * Otherwise a publisher that ran for long enough would hand out receipts that are not conclusive. Nothing waits for the
      * new proof, because group 0 may be down and the old one is conclusive until f + 1 keys have changed.
+     *
+     * <p>All publishers hear of a change at once, and before the new checkpoint has reached every group. Each would then open a connection
+     * and replay the governance log. So they take their time, if the proof would outlast another change.
      */
     private void renewIfOld(PlacementProof proof) {
-        String topic = proof.placement().topic();
-        if (proof.epoch() < receipts.lastRekeying() && renewing.add(topic)) {
-            findProven(
-                    topic,
-                    routes.requestDeadline(),
-                    Wanted.provenSince(receipts.lastRekeying()),
-                    renewed -> renewing.remove(topic),
-                    error -> renewing.remove(topic));
+        if (proof.epoch() >= receipts.lastRekeying()) {
+            return;
         }
+        Scheduler.Alarm renewal = renewals.computeIfAbsent(proof.placement().topic(), topic -> {
+            Scheduler.Alarm alarm = scheduler.alarm(() -> renew(topic));
+            alarm.setIn(scheduler.random().nextLong(SLOW_RETRY_MICROS, RENEWAL_MICROS));
+            return alarm;
+        });
+        if (renewal.isSet() && !receipts.outlastsAnotherChange(proof)) {
+            renewal.setIn(0);
+        }
+    }
+
+    private void renew(String topic) {
+        findProven(
+                topic,
+                routes.requestDeadline(),
+                Wanted.provenSince(receipts.lastRekeying()),
+                renewed -> renewals.remove(topic),
+                error -> renewals.remove(topic));
     }
 
     /** One look-up. A following group may lag, so only its "yes" counts. Whichever group first has an answer ends it. */
@@ -690,6 +706,7 @@ public final class TopicDirectory {
 
     public void close() {
         isClosed = true;
+        renewals.values().forEach(Scheduler.Alarm::cancel);
         denials.close();
         governance.failAll(ClientException.closed());
         followers.values().forEach(follower -> follower.failAll(ClientException.closed()));

@@ -47,6 +47,9 @@ public final class ClientTimings {
     /** No connection, question or hedge is waited for longer, and an outage or an unused link is remembered no longer. */
     public static final long TIMEOUT_MICROS = 10 * SECONDS;
 
+    /** After a change of keys, publishers renew the proofs of their topics at random within this time, and not in a crowd. */
+    public static final long RENEWAL_MICROS = 60 * SECONDS;
+
     /** How long a hedge's outcome counts, and the longest that one member keeps a subscriber that is behind. */
     public static final long MEMORY_MICROS = 60 * SECONDS;
 
