@@ -250,3 +250,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-sixth-promise-check](the-sixth-promise-check.md) | The sixth promise check |
 | [the-seventh-promise-check](the-seventh-promise-check.md) | The seventh promise check |
 | [the-eighth-promise-check](the-eighth-promise-check.md) | The eighth promise check |
+| [the-ninth-promise-check](the-ninth-promise-check.md) | The ninth promise check |
