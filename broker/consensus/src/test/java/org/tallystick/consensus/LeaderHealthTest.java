@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
@@ -289,6 +290,19 @@ class LeaderHealthTest {
     }
 
     @Test
+    void soDoesOneThatHasMissedAWholeViewChange() {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != 0 || message instanceof Heartbeat);
+        leader.lie(new Statement.AskView(partition, MEMBERS, false));
+        pass(SECOND);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+
+        assertThat(home.replica.viewOf(partition)).isEqualTo(MEMBERS);
+        assertThat(timeToPublishIn(partition)).isLessThan(50 * MILLISECOND);
+    }
+
+    @Test
     void aColdNodeThatStallsJustAfterAPowerCutIsNotAccused() {
         IntStream.range(0, MEMBERS).forEach(member -> group.restartInView(member, PARTITIONS, 0, null));
         group.runUntil(() ->
@@ -299,6 +313,18 @@ class LeaderHealthTest {
         pass(2 * SECOND);
 
         assertThat(accused[0]).isZero();
+    }
+
+    @Test
+    void aRestartedNodeBeginsWithALongPeriodWhichThenShrinks() {
+        group.restartInView(HOME, PARTITIONS, 0, null);
+        Replica restarted = group.hosts.get(HOME).replica;
+        group.runUntil(() -> restarted.status().standing() == Standing.CURRENT);
+        long least = Tuning.DEFAULT.minPatienceMicros();
+
+        assertThat(restarted.gauges().leaderGauges().periodMicros()).isGreaterThan(3 * least);
+        group.runFor(30 * SECOND);
+        assertThat(restarted.gauges().leaderGauges().periodMicros()).isEqualTo(least);
     }
 
     @Test
@@ -458,12 +484,17 @@ class LeaderHealthTest {
 
     @Test
     void aNodeThatHasSteppedDownStaysAwayWhileItIsBehind() {
-        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || message instanceof Heartbeat);
-        leader.replica.setStoreFull(true);
-        trade(1_500 * MILLISECOND);
-        leader.replica.setStoreFull(false);
+        stepDownAndFallBehind();
 
         trade(5 * SECOND);
+
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
+    void itAlsoStaysAwayIfNothingMoreIsLogged() {
+        stepDownAndFallBehind();
+        pass(5 * SECOND);
 
         assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
     }
@@ -565,6 +596,13 @@ class LeaderHealthTest {
         }
 
         assertThat(returns.getLast()).isGreaterThan(returns.getFirst() * 3 / 2);
+    }
+
+    private void stepDownAndFallBehind() {
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || message instanceof Heartbeat);
+        leader.replica.setStoreFull(true);
+        trade(1_500 * MILLISECOND);
+        leader.replica.setStoreFull(false);
     }
 
     private void loseEverythingInAFreeze(long nextSequence) {

@@ -62,6 +62,19 @@ class PersistentEquivocatorTest {
     @Test
     void itIsThenSentNoSliceToEquivocateOn() {
         group.runFor(1_000 * MILLISECOND);
+
+        assertThatItIsSentNoSlice();
+    }
+
+    @Test
+    void norIsItWhileItStillLeads() {
+        group.runUntil(() -> home.replica.gauges().conduct(LIAR).isShunned());
+        assertThat(home.replica.viewOf(IDLE_PARTITION)).isZero();
+
+        assertThatItIsSentNoSlice();
+    }
+
+    private void assertThatItIsSentNoSlice() {
         var relayedTo = new ArrayList<Integer>();
         home.reaches = (to, message) -> !(message instanceof Relay) || relayedTo.add(to);
 

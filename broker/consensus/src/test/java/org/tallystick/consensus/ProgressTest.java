@@ -29,6 +29,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
@@ -437,10 +438,27 @@ class ProgressTest {
         leader.lie(new Statement.AskView(partition, MEMBERS, false));
         group.runFor(SECOND / 2);
         assertThat(follower.replica.views()).containsEntry(partition, (long) MEMBERS);
+
+        assertThatHeightZeroDrawsNoBadMessage(certified);
+    }
+
+    @Test
+    void norDoesItIfTheFollowerHasMissedTheFirstBatch() {
+        int partition = partitionsOfTheLeader(1).getFirst();
+        group.hosts.forEach(host -> host.reaches = (to, _) -> to != follower.seat.member());
+        group.submit(LEADER, 0, 0, List.of(partition), new byte[1]);
+        group.runUntil(() -> leader.height(partition) == 1);
+
+        assertThatHeightZeroDrawsNoBadMessage(
+                Objects.requireNonNull(leader.log.get(partition)).getFirst());
+        assertThat(follower.height(partition)).isOne();
+    }
+
+    private void assertThatHeightZeroDrawsNoBadMessage(CertifiedRange certified) {
         var sent = new ArrayList<PeerMessage>();
         follower.sends = sent::add;
 
-        var below = new ChainHead(partition, -1, 0, 0, 0, group.roster.exchange());
+        var below = new ChainHead(certified.partition(), -1, 0, 0, 0, group.roster.exchange());
         Batch batch = Batch.after(
                 below, 0, 0, group.wallMillis(), 1, certified.first().slices());
         // Both arrive in one turn.

@@ -1,6 +1,7 @@
 package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,9 @@ import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.SimulatedLiar;
@@ -176,6 +179,23 @@ class RetentionStoriesTest extends SevenMemberStory {
 
         assertHappened(Lie.REPLAYED_SLICE);
         assertThat(exchange.count(Milestone.JUMPED_TO_A_TRIM_POINT)).isGreaterThanOrEqualTo(5);
+    }
+
+    @Test
+    void aTrimPointWithoutItsSequenceNumbersIsRefused() throws InvalidProofException {
+        publishBriefly("old");
+        exchange.runUntilExpired(brief);
+        exchange.runFor(SECOND);
+        LogStart start = exchange.member(CUSTOMS)
+                .store()
+                .logStart(brief.firstPartition())
+                .orElseThrow();
+        var verifier = new Verifier(
+                exchange.context().keyring().latest(), exchange.context().signatures());
+
+        verifier.verify(start);
+        assertThatThrownBy(() -> verifier.verify(new LogStart(start.trim(), start.history(), List.of())))
+                .hasMessageContaining("the sequence numbers do not match");
     }
 
     @Test

@@ -443,6 +443,24 @@ class HedgingTest {
 
     @Test
     void standbysThatWillNotWatchAreAskedInEveryRound() {
+        refuseWatches();
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(15_000);
+        exchange.home().hidesNewBatchesOf(FIRST_ID);
+        exchange.write(FIRST_ID, "hidden");
+
+        assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(1_050);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 20, 30, 40})
+    void theyAreAlsoAskedAsSoonAsDeliveriesPause(int deliveries) {
+        refuseWatches();
+
+        aBusySubscriberLeavesAFrozenMemberInAQuarterOfASecondWheneverItFreezes(deliveries);
+    }
+
+    private void refuseWatches() {
         exchange.nodes.forEach(node -> node.hears = request -> {
             if (request instanceof ToNode.Watch watch) {
                 node.sessions.forEach(session -> session.say(new ToClient.Failed(watch.id(), 0, QueryError.BUSY)));
@@ -450,12 +468,6 @@ class HedgingTest {
             }
             return request;
         });
-        app.subscriber().subscribe(TOPIC, Start.beginning());
-        exchange.runFor(15_000);
-        exchange.home().hidesNewBatchesOf(FIRST_ID);
-        exchange.write(FIRST_ID, "hidden");
-
-        assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(1_050);
     }
 
     @Test
