@@ -63,10 +63,6 @@ final class RandomRecoveries {
                 machine.kill();
                 if (machine.storage().wipe()) {
                     world.record(Milestone.STRAYED_NODE_REBUILT, machine);
-                    // A recovery excuses only the disk that reported, so this one lacks its member's earlier votes.
-                    if (group.context().checker().hasEverSigned(machine.member())) {
-                        machine.storage().markVotesLost();
-                    }
                 }
                 machine.start();
             }

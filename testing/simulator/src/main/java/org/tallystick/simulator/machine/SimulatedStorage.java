@@ -284,7 +284,10 @@ public final class SimulatedStorage {
 
     /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
     public boolean wipe() {
-        return replaceWith(empty(), Accident.WIPED_DISK);
+        boolean isWiped = replaceWith(empty(), Accident.WIPED_DISK);
+        // A recovery excuses only the disk that reported, so this one lacks its member's earlier votes.
+        hasLostVotes |= isWiped && context.checker().hasEverSigned(seat.member());
+        return isWiped;
     }
 
     private Backup empty() {
@@ -418,11 +421,6 @@ public final class SimulatedStorage {
     /** Whether damage has cost it a vote, as of its last start, and it has not been seen to vote everywhere since. */
     public boolean hasLostVotes() {
         return isDamaged && hasLostVotes;
-    }
-
-    /** For a loss that needs no witness, and so does not show at the next start. */
-    public void markVotesLost() {
-        hasLostVotes = true;
     }
 
     /** A recovery has excused what it forgot. It stays damaged until it votes, since it may not hold the bases yet. */
