@@ -159,7 +159,9 @@ final class SyncedState {
     private boolean stillCounts(@Nullable Leaf leaf) {
         return leaf != null
                 && (isOfThisRecovery(leaf)
-                        || (leadsTo(enacted.of(leaf.partition()).leaf(), leaf) && !isDoubted(leaf) && !outranksABase(leaf)));
+                        || (leadsTo(enacted.of(leaf.partition()).leaf(), leaf)
+                                && !isDoubted(leaf)
+                                && !outranksABase(leaf)));
     }
 
     /** A lock that an earlier recovery gave up stays so, though the log has kept its batch. */
