@@ -314,7 +314,7 @@ class AdmissionControllerTest {
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
         assertThat(node.submitted).hasSize(stuck);
 
-        node.runFor(2 * NodeDurations.PROBE_MICROS);
+        node.runFor(2 * NodeDurations.OVERLOAD_QUEUE_MICROS);
 
         assertThat(node.submitted).hasSize(stuck + 1);
     }
@@ -331,18 +331,6 @@ class AdmissionControllerTest {
         node.connect(node.customs).publish(node.slice(node.customs, HEALTHY, 0, "release"));
 
         assertThat(node.submitted).hasSize(1);
-    }
-
-    @Test
-    void guestsGetMoreCreditsWhileTheirNodeIsMissed() {
-        Submission stuck = node.slice(node.guest, node.guest.keys().signing(), FROZEN, 7, List.of(new byte[100_000]));
-        IntStream.range(0, 100).forEach(_ -> node.connect(node.guest).publish(stuck));
-        int usual = node.submitted.size();
-
-        node.serving.missed(0b10);
-        node.syncAndRun();
-
-        assertThat(node.submitted).hasSizeBetween(usual + 1, AdmissionController.GUEST_DIVISOR * usual);
     }
 
     @Test

@@ -45,6 +45,9 @@ public final class Timings {
     /** The period falls more slowly than a backlog drains, because the work in that backlog is old. */
     public static final long PERIOD_HALF_LIFE_MICROS = 3 * SECOND;
 
+    /** For so long after a restart, no leader is timed while more than f are renewing their views. Cold nodes are slow at that. */
+    public static final long RENEWALS_MICROS = 6 * SECOND;
+
     /** What a leader has for a checkpoint that no clock makes due. Every partition may need one at the same moment. */
     public static final long CHECKPOINT_MICROS = 10 * SECOND;
 
@@ -65,7 +68,7 @@ public final class Timings {
     /** About the longest round trip on Earth. A liar can pose as distant, but gains no more than this. */
     public static final long MAX_DISTANCE_MICROS = 300 * MILLISECOND;
 
-    /** A node steps down once it has been short of CPU for this long, or of disk for twice that. A hiccup is worked off sooner. */
+    /** A node steps down once it has been short of CPU for this long, less twice its backlog, or of disk for twice this. A hiccup ends sooner. */
     public static final long SHORTAGE_MICROS = 400 * MILLISECOND;
 
     // Trust.
