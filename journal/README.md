@@ -101,6 +101,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [a-lighter-journal-thread](a-lighter-journal-thread.md) | Frames are applied in the background, and a busy disk does not sort what expires within minutes. | Amended by [a-bundle-in-the-journal](a-bundle-in-the-journal.md) |
 | [a-bundle-in-the-journal](a-bundle-in-the-journal.md) | Votes name their bundle, the store works from short notes, and a replay is bounded. | Holds |
 | [cold-history](cold-history.md) | Old history as sealed segments in a folder or a bucket, and a lost disk's start from them. | |
+| [cold-history-measured](cold-history-measured.md) | Every target of cold history and growth, the cause of each miss, and wide windows for fast readers. | |
 | [never-standing-still](never-standing-still.md) | The appending thread never waits for the sorting of history. | Holds |
 | [cutting-blocks-at-the-trim-point](cutting-blocks-at-the-trim-point.md) | A block is cut, so that a liar cannot choose how much space is wasted. | Holds |
 | [a-full-disk-and-repairs](a-full-disk-and-repairs.md) | What a full disk does, and whom a node asks for a repair. | Amended by [shares-that-come-back](shares-that-come-back.md) |

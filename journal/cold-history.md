@@ -32,7 +32,7 @@
 
 ## Speed
 
-[The reference](../docs/reference/cold-history.md#measurements) has the figures. All are single runs on busy machines.
+[Later runs](cold-history-measured.md) replace these figures, and explain the misses. These are single runs on busy machines.
 
 | Change | Gain by itself |
 |---|---|
@@ -40,7 +40,7 @@
 | Pack from stored bytes without hashing the records. The read-back hashes them anyway. | 11.6 to 10.9 CPU seconds a GB, where the profile had promised over 1.5 |
 | Let uploads rest while they keep up, and measure what waits without reading it. | Not measured by themselves |
 
-The misses, and what is known of their causes:
+The first misses were 10.9 CPU seconds a GB, 368 MB/s, an index of nine times, and a live p99 of 3 to 16 times. This was known of their causes:
 
 - **CPU.** Before the second change, a quarter of the uploaders' time was hashing and over a fifth the kernel's copying. The compilers and freeing files come on top. With 6,000 partitions and uploads every 5 to 20 s it is 16 to 34 µs a message,
   because segments are small and their batches are read one by one from the journal. The usual five minutes were not measured under load.

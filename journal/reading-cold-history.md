@@ -5,7 +5,7 @@ The aim was to lose or alter a message with two members, their retired keys, and
 
 ## What was wrong
 
-Each of the first seven has a test in `BackupWithColdHistoryTest`, which failed before the fix. All take a recovery from backups whose stores have been trimmed since.
+Each of the first seven has a test in `BackupWithColdHistoryTest`, which failed before the fix. That of 4 was rewritten afterwards, and not run on the old code again. All take a recovery from backups whose stores have been trimmed since.
 
 | | Case | What happened |
 |---|---|---|
@@ -23,7 +23,7 @@ The first four were the limits that the fix had named. The fifth is the usual st
 ## The fixes
 
 **The root of 1, 4, 5 and 7** was that a report described the folder as it had been backed up, while `supply` and `enact` each patched over the difference. Now `report` first brings the folder up to its store (`BackupUpdate`).
-It is then the folder of a node that has jumped, which a recovery has always had to handle. `StoppedReplica` knows nothing of cold history again.
+It is then the folder of a node that has jumped, which a recovery has always had to handle. `supply` and `enact` do the same, in case the store was down before. `StoppedReplica` knows nothing of cold history again.
 
 - For 2, each node keeps the governance log in its store as far as the last change, and does so before it stores a trim point of that epoch. `report` takes only what the hashes link to the change in the operator's roster.
   To let the old roster accept a start without its proof would let a liar skip messages. To hold deletions back after a change would keep expired data, and only move the window.
