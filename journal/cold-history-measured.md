@@ -34,7 +34,7 @@ Cold history was not the cause. The same run read 313 MB/s from there and 302 fr
 | Change, with 4 GB and fresh JVMs | MB/s |
 |---|---|
 | None | 257 |
-| A node that is sized for 32 cores, and so unpacks four blocks at once instead of two | 329 |
+| A node that is sized for 32 cores, and so may unpack eight blocks at once instead of two | 329 |
 | Also 2 MiB instead of 256 KiB may wait in the node, so that it reads while it sends | 402 |
 | Also no naps between polls, at either end | 401 |
 | With the naps, and 4 MiB instead of [32 KiB unsent](bugs/bug-frozen-readers.md) in the kernel | 517 |

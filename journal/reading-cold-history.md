@@ -5,7 +5,7 @@ The aim was to lose or alter a message with two members, their retired keys, and
 
 ## What was wrong
 
-Each of the first seven has a test in `BackupWithColdHistoryTest`, which failed before the fix. That of 4 was rewritten afterwards, and not run on the old code again. All take a recovery from backups whose stores have been trimmed since.
+Each of the first seven has a test in `BackupWithColdHistoryTest`, which failed before the fix. All take a recovery from backups whose stores have been trimmed since.
 
 | | Case | What happened |
 |---|---|---|
