@@ -60,7 +60,7 @@ class DocumentsTest {
 
     @Test
     void theKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail() throws IOException {
-        List<String> listed = Pattern.compile("(?m)^## ([A-Z]+-[A-Z0-9-]+)$")
+        List<String> listed = Pattern.compile("(?m)^## .+ \\(([A-Z]+-[A-Z0-9-]+)\\)$")
                 .matcher(Files.readString(Path.of("../../docs/known-issues.md")))
                 .results()
                 .map(row -> row.group(1))
