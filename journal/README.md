@@ -224,6 +224,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records |
 |---|---|
 | [a-leader-that-was-slow-by-itself](a-leader-that-was-slow-by-itself.md) | The simulator objected to an accusation that was true |
+| [a-new-users-trial](a-new-users-trial.md) | The README, the release archive and the small fixes, tried by a newcomer |
 | [a-window-for-checkpoints](a-window-for-checkpoints.md) | Checkpoints that were refused for their date held up a leader's other partitions |
 | [kafka-clients-through-faults](kafka-clients-through-faults.md) | Kafka's clients through outages, takeovers, recoveries and key changes |
 | [simulating-recoveries](simulating-recoveries.md) | Simulating recoveries, expiring IDs and uneven links |

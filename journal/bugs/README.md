@@ -44,6 +44,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-16](bug-new-core-16.md) | NEW-CORE-16: after a lost trim, nodes disagreed about every checkpoint |
 | [bug-new-core-17](bug-new-core-17.md) | NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open for large losses) |
 | [bug-new-core-100](bug-new-core-100.md) | NEW-CORE-100: after a lost revocation, a thief's distant expiry barred another app's default publishers for good |
+| [bug-new-core-101](bug-new-core-101.md) | NEW-CORE-101: a lying leader and a leap of the clocks cut a brief retention short |
 | [bug-new-core-18](bug-new-core-18.md) | NEW-CORE-18: a head that a liar never supplied made the plan drop an honest member's lock |
 | [bug-new-core-19](bug-new-core-19.md) | NEW-CORE-19: a plan hid a loss that a receipt proved |
 | [bug-new-core-20](bug-new-core-20.md) | NEW-CORE-20: a lost branch of the governance log passed for one that has the roster's last change |

@@ -10,9 +10,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** P1: a message is kept until its retention has truly passed, whatever a quorum's clocks do. It then goes, with no operator (P8). */
 class WrongClocksTrimNothingEarlyTest {
@@ -85,6 +87,36 @@ class WrongClocksTrimNothingEarlyTest {
 
         assertThat(isTrimmed()).isTrue();
         assertThat(exchange.now - acknowledgedAt).isGreaterThanOrEqualTo(40 * SECOND);
+    }
+
+    @Test
+    @KnownBug("NEW-CORE-101")
+    void aLeapThatALyingLeaderHasSpreadOverEarlierBatches() {
+        assertThat(microsKeptUnderALeaderThatDatesAhead(60, true)).isGreaterThanOrEqualTo(60 * SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, false", "480, true"})
+    void thatTakesBothTheLeapAndARetentionUnderEightMinutes(int retentionSeconds, boolean leaps) {
+        assertThat(microsKeptUnderALeaderThatDatesAhead(retentionSeconds, leaps))
+                .isGreaterThanOrEqualTo(retentionSeconds * SECOND);
+    }
+
+    /** The leader's dates gain two seconds with each batch, until they are 28 s ahead. Then the others may leap to them. */
+    private long microsKeptUnderALeaderThatDatesAhead(int retentionSeconds, boolean leaps) {
+        List<Integer> liar = List.of(LeaderSchedule.leader(PARTITION, 0, MEMBERS));
+        createTopic(1000L * retentionSeconds);
+        publish();
+        long acknowledgedAt = exchange.now;
+
+        for (int second = 0; second < 2 * retentionSeconds && !isTrimmed(); second++) {
+            setClocks(leaps && second >= 25 ? ALL : liar, 2000L * Math.clamp(second - 10L, 0, 14));
+            if (second < 60) {
+                publish();
+            }
+            exchange.happensWithin(SECOND, this::isTrimmed);
+        }
+        return exchange.now - acknowledgedAt;
     }
 
     @Test
