@@ -47,10 +47,12 @@ Five issues were closed without a fix, because Apache Kafka 4.4.0 does the same 
 | [NEW-KAFKA-31](bugs/bug-new-kafka-31.md) | equal records with own present timestamps | both have the first timestamp | the same |
 | [NEW-KAFKA-80](bugs/bug-new-kafka-80.md) | `commit.js`: a Java consumer's commit arrives 5 s late | undone, for members of the group too | undone only for a consumer outside it |
 
+`growth.js` lets a topic grow between two tries of a record with a key. In one run each, both Kafka and the gateway logged it in two partitions if the connection had closed, and once if the request had only timed out, or with the guide's partitioner.
+
 Kafka's column was measured twice, with the same result. With the guide's remedy, every story of `cases.js` is clean on both. To repeat this, start one Kafka broker with `listeners=PLAINTEXT://127.0.0.1:PORT` and `advertised.listeners=PLAINTEXT://127.0.0.2:PORT`, and run these:
 
 ```sh
 export NODE_PATH=$(tools/setup/npm-package kafkajs@2.2.4)
 cd testing/acceptance/src/test/resources/kafka/faults
-node cases.js PORT; node cases.js PORT remedy; node commit.js PORT KAFKAS_CLASSPATH
+node cases.js PORT; node cases.js PORT remedy; node growth.js PORT; node commit.js PORT KAFKAS_CLASSPATH
 ```

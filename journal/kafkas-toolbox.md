@@ -61,3 +61,5 @@ Of the 77 that pass on Kafka, 12 do nothing in that mode. **Of the other 65, 60 
 | 0033 | It deletes topics. |
 | 0073, 0085 | They expect a record without headers, and get the gateway's three. |
 | 0059 | It seeks about ten times within a limit of 10 s, and each took a second. That is probably the client's own pause when its queue is full. On Kafka the test took 8 s. |
+
+At ba544d2fa, one run of `tools/kafka-programs` on crowded cores passed all four programs, each with a member tampering and a gateway killed, and again 61 of librdkafka's 65 tests.

@@ -64,3 +64,32 @@ Seven nodes and all clients shared 12 cores, at 40,000 messages a second, with t
 
 Kafka's own clients took 21 µs, the gateway's threads 23, and the library 27. The profile is flat: a batch holds only a few records, so the cost is in futures, wake-ups and system calls.
 A timer for each batch took 2.6 µs by the profile, and there is now one for each request. That gain was not measured by itself.
+
+### On an idle machine
+
+Most of that gap was a lack of cores. These are single runs of 2a19da524 on 32 idle cores, at the same rate.
+
+| | p50 | p99 | Clients' CPU for a message |
+|---|---|---|---|
+| Our own client | 14.4 ms | 22.7 ms | 51 µs |
+| Kafka's client and the gateway | 16.5 ms | 28.3 ms | 100 µs |
+| The same with `linger.ms=1` | 17.5 ms | 26.8 ms | 99 µs |
+| Without idempotence, and with 200 requests in flight | 15.9 ms | 24.6 ms | 85 µs |
+
+The aim of 3 ms more is missed. An idempotent producer has at most five requests in flight, and one burst can use them all, so the rest wait a whole round of consensus. The last row fits that, though it also skips the gateway's work for idempotence.
+To show each gateway as several brokers would widen that window. It was not built, because clients would then try each alias of a frozen gateway in turn.
+With 250,000 a second offered, the gateway carried 140,000, and the rest timed out. Our own client was not run beside it.
+
+## The other figures at ba544d2fa
+
+These ran on four nodes and 14 cores that other work kept busy, with messages of 1 KiB.
+
+| What | Each run |
+|---|---|
+| kcat reads 100,000 receipts of one partition from a new gateway | 6,700, 10,900 and 12,400 a second |
+| `tally verify` of a folder of 30,000, with its start | 5,900, 5,900 and 5,500 a second |
+| `tally publish` of one line | 1.10, 1.04, 0.95, 1.02 and 1.06 s |
+| A live record beside a backlog, on average | 0.29, 0.30 and 0.29 s. Kafka had 0.30, 0.30 and 0.31 s |
+| The slowest of those 20 | 0.54, 0.51 and 0.52 s. Kafka had 0.40, 0.41 and 0.40 s |
+
+So the slowest live record still misses Kafka's figure. It is probably the first, but these runs did not record that.
