@@ -61,7 +61,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) and [one-measure-of-a-leader](one-measure-of-a-leader.md) |
 | [one-measure-of-a-leader](one-measure-of-a-leader.md) | One measure judges leaders, one timer backs it up, and trust returns in steps. | Amended by [the-joint-view-change](the-joint-view-change.md) and [a-detector-on-the-voting-beat](a-detector-on-the-voting-beat.md) |
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
-| [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Holds |
+| [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Amended by [stepping-down-sooner](stepping-down-sooner.md) |
+| [stepping-down-sooner](stepping-down-sooner.md) | A node with a deep backlog, or one that a quorum misses, sends its clients away within about half a second. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 
 ## Overload and shares
