@@ -73,6 +73,28 @@ class InflatedPeriodTest {
         assertThat(inflated).isEqualTo(Tuning.DEFAULT.minPatienceMicros());
     }
 
+    /** The IDs expire by the home's clock while their slices wait there, so it stops sending them. The leaders' clocks still allow them. */
+    @Test
+    void slicesThatCouldNotBeLoggedForPartOfTheirWaitDoNotLengthenThePeriod() {
+        group.createPartitions(MEMBERS);
+        home.clockErrorMillis = 20_000;
+        home.reaches = (_, message) -> !(message instanceof Relay);
+        List<Integer> leaders = List.of(1, 2, 3);
+        long expiry = group.wallMillis() + 20_200;
+        List<Relay> relays = leaders.stream()
+                .map(leader ->
+                        new Relay(group.expiringSlice(LIAR, partitionsOf(leader).getFirst(), expiry), true))
+                .toList();
+        relays.forEach(relay -> liar.deliver(HOME, relay));
+        group.runFor(700 * MILLISECOND);
+
+        leaders.forEach(leader -> liar.deliver(leader, relays.get(leaders.indexOf(leader))));
+        group.runFor(200 * MILLISECOND);
+
+        assertThat(leaders).allMatch(leader -> home.height(partitionsOf(leader).getFirst()) > 0);
+        assertThat(period()).isEqualTo(Tuning.DEFAULT.minPatienceMicros());
+    }
+
     private static long timeToBypassTheLiar(MemoryGroup in) {
         in.hosts.get(LIAR).sends = message -> !(message instanceof Proposal);
         int partition = partitionsOf(LIAR).getFirst();

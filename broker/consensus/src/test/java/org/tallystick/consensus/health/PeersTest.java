@@ -52,6 +52,30 @@ class PeersTest {
         assertThat(lateness.ownsUpToStrain(1)).isTrue();
     }
 
+    @Test
+    void ofTwoLateLeadersThatAllAccuseOnlyTheOneThatIsHeardIsSentenced() {
+        Peer frozen = peers.get(2);
+        Peer heard = peers.get(3);
+        hearAll();
+        long frozeAt = bare.now;
+        for (Peer peer : peers.others()) {
+            peer.saysFit = true;
+            peer.accused = 1L << frozen.member | 1L << heard.member;
+        }
+
+        while (bare.now - frozeAt < Timings.SILENCE_MICROS / 2) {
+            peers.others().stream().filter(peer -> !peer.equals(frozen)).forEach(peers::onHeard);
+            lateness.setOldestSlice(frozen.member, bare.now - frozeAt, true);
+            lateness.setOldestSlice(heard.member, bare.now - frozeAt, true);
+            standingAfter(Timings.TICK_MICROS);
+        }
+
+        assertThat(List.of(frozen, heard))
+                .allMatch(peer -> lateness.accuses(peer.member) && peers.isShunned(peer.member))
+                .filteredOn(peer -> lateness.isSentenced(peer.member))
+                .containsExactly(heard);
+    }
+
     private static void queueUp(Peer peer) {
         peer.queueMicros = Timings.LEADER_STALL_MICROS;
         peer.strainMicros = peer.queueMicros;
