@@ -107,6 +107,30 @@ class ViewChangeLimitsTest {
         assertThat(countByNextLeader(asks).values()).hasSize(6).containsOnly(200L);
     }
 
+    /** The member that asks for view 7 may be in view 0, and a plan for view 8 would never bring it along. */
+    @Test
+    void aReplicaWhosePlanGetsNowhereAnswersAnotherPlanWithItsPresentView() {
+        group.createPartitions(MEMBERS);
+        blame(1, 4, 5, 6);
+        group.runFor(3 * SECOND);
+        int next = LeaderSchedule.leader(PARTITION, 1, MEMBERS);
+        MemoryGroup.Host planner = group.hosts.get(LEADER);
+        var said = new ArrayList<Statement>();
+        planner.sends = message -> !(message instanceof Envelope envelope && said.addAll(envelope.statements()));
+        var plan = new Statement.AskView(PARTITION, 1 + MEMBERS, false);
+        var reminder = new Statement.AskView(PARTITION, 1, true);
+        for (int i = 0; i < 2; i++) {
+            group.hosts.get(next).deliver(LEADER, signed(next, plan));
+            group.runFor(6 * SECOND / 10);
+        }
+        assertThat(said).contains(plan).doesNotContain(reminder);
+
+        group.hosts.get(0).deliver(LEADER, signed(0, new Statement.AskView(PARTITION, MEMBERS, false)));
+        group.runFor(SECOND / 10);
+
+        assertThat(said).contains(reminder);
+    }
+
     @Test
     void aReplicaJoinsAnyNumberOfChangesThatMoreThanFAskFor() {
         group.createPartitions(MANY);
