@@ -226,8 +226,8 @@ public final class Replica {
                 partition -> mayJudgeRecords(partition, partitions.governanceHeight()));
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
-        checkpointSchedule =
-                new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
+        checkpointSchedule = new CheckpointSchedule(
+                env, partitions, core.checkpoints(), peers, pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
         jointChanges = new JointChanges(env, core, peers, pacemaker, waves);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
@@ -271,8 +271,7 @@ public final class Replica {
 
     /** The monotonic time drives timers. The wall clock only dates batches. */
     public void setTime(long monotonicMicros, long wallMillis) {
-        clock.now = monotonicMicros;
-        clock.wallMillis = wallMillis;
+        clock.set(monotonicMicros, wallMillis);
         sendInterval.onTurnBegun(monotonicMicros);
         strain.onTurnBegun();
     }
@@ -405,7 +404,7 @@ public final class Replica {
 
     /** The member's next proposal has waited so long for this replica's thread. */
     public void onProposalWaited(int member, long micros) {
-        peers.get(member).onProposalWaited(micros, clock.now);
+        peers.get(member).onProposalWaited(micros, clock.now());
     }
 
     public ResumePoints resumePoints() {
@@ -498,8 +497,8 @@ public final class Replica {
         deferred.resume();
         requests.takeUpWhatWaits();
         followUpChanges();
-        if (clock.now >= nextTickAt()) {
-            core.timeRoundsFrom(clock.now - RequestTimers.UNTIMED_MICROS);
+        if (clock.now() >= nextTickAt()) {
+            core.timeRoundsFrom(clock.now() - RequestTimers.UNTIMED_MICROS);
             followUpChanges();
             tick();
             followUpChanges();
@@ -535,8 +534,8 @@ public final class Replica {
     }
 
     private void tick() {
-        tickedAt = clock.now;
-        boolean isHeartbeatDue = clock.now >= nextHeartbeatAt;
+        tickedAt = clock.now();
+        boolean isHeartbeatDue = clock.now() >= nextHeartbeatAt;
         if (isHeartbeatDue) {
             lag.step();
             catchUp.step();
@@ -555,12 +554,12 @@ public final class Replica {
         pacemaker.tick();
         requestTimers.tick();
         locks.tick();
-        uncertifiedBytes.tick(clock.now);
+        uncertifiedBytes.tick(clock.now());
         if (isHeartbeatDue || heartbeats.hasNews()) {
             heartbeats.send(isHeartbeatDue);
         }
         if (isHeartbeatDue) {
-            nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
+            nextHeartbeatAt = clock.now() + env.tuning().heartbeatMicros();
             if (owedDecisions != null) {
                 owedDecisions.step(peers.standing() == Standing.CUT_OFF);
             }
@@ -712,21 +711,6 @@ public final class Replica {
         return views;
     }
 
-    private static final class TurnClock implements Clock {
-        private long now;
-        private long wallMillis;
-
-        @Override
-        public long now() {
-            return now;
-        }
-
-        @Override
-        public long wallMillis() {
-            return wallMillis;
-        }
-    }
-
     private final class HeuristicVetoes implements Vetoes {
         @Override
         public boolean hasRoomFor(Partition partition, int leader, Batch batch) {
@@ -741,7 +725,7 @@ public final class Replica {
             return disk.space().mayPrepare(batch)
                     && (checkpoint != null || mayPrepareRecords(partition, batch.governanceHeight()))
                     && diskShares.mayPrepare(batch)
-                    && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
+                    && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now()));
         }
 
         @Override
@@ -823,7 +807,7 @@ public final class Replica {
 
         @Override
         public void onAbandoned(Batch batch, int member) {
-            uncertifiedBytes.onAbandoned(member, batch, clock.now);
+            uncertifiedBytes.onAbandoned(member, batch, clock.now());
             partitions.ifHosted(batch.partition(), checkpointSchedule::onAbandoned);
         }
 

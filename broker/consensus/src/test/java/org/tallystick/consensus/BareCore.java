@@ -126,4 +126,9 @@ public final class BareCore implements Clock {
     public long wallMillis() {
         return governance.getFirst().header().timeMillis();
     }
+
+    @Override
+    public long steadyMillis() {
+        return now() / 1000;
+    }
 }

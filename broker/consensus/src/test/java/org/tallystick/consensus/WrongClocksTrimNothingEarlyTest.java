@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
@@ -90,14 +89,13 @@ class WrongClocksTrimNothingEarlyTest {
     }
 
     @Test
-    @KnownBug("NEW-CORE-101")
     void aLeapThatALyingLeaderHasSpreadOverEarlierBatches() {
         assertThat(microsKeptUnderALeaderThatDatesAhead(60, true)).isGreaterThanOrEqualTo(60 * SECOND);
     }
 
     @ParameterizedTest
     @CsvSource({"60, false", "480, true"})
-    void thatTakesBothTheLeapAndARetentionUnderEightMinutes(int retentionSeconds, boolean leaps) {
+    void thatLeaderWithoutALeapOrUnderALongerRetention(int retentionSeconds, boolean leaps) {
         assertThat(microsKeptUnderALeaderThatDatesAhead(retentionSeconds, leaps))
                 .isGreaterThanOrEqualTo(retentionSeconds * SECOND);
     }

@@ -2,7 +2,9 @@ package org.tallystick.consensus.core;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.Ageing;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Placements;
@@ -13,19 +15,21 @@ import org.tallystick.ledger.log.Retention;
 
 /**
  * Which checkpoint is due in a partition. That follows from the chain and the governance log, so a leader has no say in what is
- * trimmed, except that in a following group it may leave a trim for later. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
+ * trimmed, except that it may be wary of the clocks, and in a following group may leave a trim for later. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
  * publishers ask for.
  */
 public final class Checkpoints {
     private final Partitions partitions;
     private final Epochs epochs;
     private final Eligibility eligibility;
+    private final Clock clock;
     private final long toleranceMillis;
 
-    Checkpoints(Partitions partitions, Epochs epochs, Eligibility eligibility, long toleranceMillis) {
+    Checkpoints(Partitions partitions, Epochs epochs, Eligibility eligibility, Clock clock, long toleranceMillis) {
         this.partitions = partitions;
         this.epochs = epochs;
         this.eligibility = eligibility;
+        this.clock = clock;
         this.toleranceMillis = toleranceMillis;
     }
 
@@ -89,16 +93,29 @@ public final class Checkpoints {
     /**
      * The one checkpoint that may follow the tip with this time and governance height, or null if none is due. The first of an
      * epoch is due at once, and so is the first after a placement or a recovery.
+     *
+     * @param steadyMillis the least {@link Clock#steadyMillis} of any voter
      */
     public @Nullable Checkpoint next(
-            Partition partition, long timeMillis, long clockMillis, long governanceHeight, boolean mayTrim) {
+            Partition partition,
+            long timeMillis,
+            long clockMillis,
+            long governanceHeight,
+            boolean mayTrim,
+            long steadyMillis) {
         LogSummary atTip = partition.chain.summariesAtTip().getFirst();
-        Checkpoint due = next(partition, atTip, timeMillis, clockMillis, governanceHeight);
+        boolean isWary = Ageing.mustBeWary(steadyMillis, partition.retentionAt(governanceHeight));
+        Checkpoint due = next(partition, atTip, timeMillis, clockMillis, governanceHeight, isWary);
         return due == null || mayTrim ? due : due.keepingRecordsAfter(atTip.start());
     }
 
     private @Nullable Checkpoint next(
-            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long governanceHeight) {
+            Partition partition,
+            LogSummary atTip,
+            long timeMillis,
+            long clockMillis,
+            long governanceHeight,
+            boolean isWary) {
         Placements placements = placementsOf(partition);
         boolean isFirstOfEpoch = atTip.checkpointedIn() < epochs.at(governanceHeight);
         long dueSince = isFirstOfEpoch
@@ -110,28 +127,36 @@ public final class Checkpoints {
         Retention retention = partition.retentionAt(governanceHeight);
         Checkpoint due = partition.chain.checkpointAt(
                 atTip, timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
+        due = due != null && isWary ? atTip.wary(due, timeMillis) : due;
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());
     }
 
-    /** A voter's own clock must agree, because a false date could expire a whole log. */
+    /** A voter's own clock must agree, because a false date could expire a whole log. Any voter takes a wary trim (P8). */
     boolean isValid(Partition partition, Batch batch, long clockMillis) {
-        var atTip = partition.chain.summariesAtTip();
-        return isValid(partition, atTip.getFirst(), batch, clockMillis)
-                || (atTip.size() > 1 && isValid(partition, atTip.getLast(), batch, clockMillis));
+        boolean mustBeWary = Ageing.mustBeWary(clock.steadyMillis(), partition.retentionAt(batch.governanceHeight()));
+        return (!mustBeWary && isValid(partition, batch, clockMillis, false))
+                || isValid(partition, batch, clockMillis, true);
     }
 
-    private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis) {
+    private boolean isValid(Partition partition, Batch batch, long clockMillis, boolean isWary) {
+        var atTip = partition.chain.summariesAtTip();
+        return isValid(partition, atTip.getFirst(), batch, clockMillis, isWary)
+                || (atTip.size() > 1 && isValid(partition, atTip.getLast(), batch, clockMillis, isWary));
+    }
+
+    private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis, boolean isWary) {
         long height = batch.governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.timeMillis();
         Checkpoint proposed = Objects.requireNonNull(batch.checkpoint());
-        Checkpoint due = next(partition, atTip, time, clockMillis, height);
+        Checkpoint due = next(partition, atTip, time, clockMillis, height, isWary);
         // A leader that may lack a decision must not trim, and its other checkpoints cannot wait for the parent group
         // (P8).
         boolean mayKeep = partitions.get(Catalog.GOVERNANCE_PARTITION) == null && !partition.isDeletedAt(height);
-        return (isHarmless(partition, atTip, time, clockMillis, height) || time == timeFor(partition, clockMillis))
+        return (isHarmless(partition, atTip, time, clockMillis, height, isWary)
+                        || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
                         Math.max(height, partitions.rights().settledHeight())))
@@ -141,10 +166,10 @@ public final class Checkpoints {
 
     /** Any time that an honest clock may show is allowed (P8), unless it would cut a retention short. A deleted topic has none to cut. */
     private static boolean isHarmless(
-            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long governanceHeight) {
+            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long height, boolean isWary) {
         return Math.abs(timeMillis - clockMillis) <= Retention.MAX_CLOCK_SLACK_MILLIS
-                && (partition.isDeletedAt(governanceHeight)
-                        || atTip.keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(governanceHeight)));
+                && (partition.isDeletedAt(height)
+                        || atTip.keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(height), isWary));
     }
 
     /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */

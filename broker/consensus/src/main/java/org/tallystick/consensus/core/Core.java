@@ -76,7 +76,7 @@ public final class Core {
         shared = new Partition.Shared(
                 seat, epochs, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
         partitions = new Partitions(shared, clock, effects, recovered.governance());
-        checkpoints = new Checkpoints(partitions, epochs, eligibility, clockToleranceMillis);
+        checkpoints = new Checkpoints(partitions, epochs, eligibility, clock, clockToleranceMillis);
         certification = new Certification(partitions, epochs, shared, effects);
         rounds = new Rounds(seat.size());
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);

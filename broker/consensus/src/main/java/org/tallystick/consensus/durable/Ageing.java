@@ -11,7 +11,7 @@ import org.tallystick.ledger.log.Retention;
  * both that and all earlier steps puts the mark off by the excess, and later steps may then count for as much. So batches that are
  * always late cost the longest step once, and do not slow the ageing.
  */
-final class Ageing {
+public final class Ageing {
     private static final int GAPS_PER_RETENTION = 64;
     private static final int GAPS_PER_BRIEF_RETENTION = 8;
     private static final long MINUTE_MILLIS = 60_000;
@@ -87,6 +87,20 @@ final class Ageing {
         if (!needsWitnesses(retention)) {
             return 0;
         }
-        return strideMillis(retention) + (USUAL_DELAY_MILLIS <= retention.millis() / 8 ? USUAL_DELAY_MILLIS : 0);
+        return strideMillis(retention) + USUAL_DELAY_MILLIS - waryMillis(retention);
+    }
+
+    /** The minute that a brief retention's spare time lacks. A <i>wary</i> trim waits for it all the same. */
+    static long waryMillis(Retention retention) {
+        return needsWitnesses(retention) && retention.millis() < Retention.BRIEF_MILLIS ? USUAL_DELAY_MILLIS : 0;
+    }
+
+    /**
+     * False if a node whose clock has not leapt for so long may vote for a trim without that minute. Either it has watched the
+     * mark age, or the mark is from before that time, which is the whole retention (P1).
+     */
+    public static boolean mustBeWary(long steadyMillis, Retention retention) {
+        return (waryMillis(retention) > 0 && steadyMillis < retention.millis())
+                || (retention.leastMillis() > 0 && mustBeWary(steadyMillis, retention.leastAge()));
     }
 }

@@ -22,7 +22,7 @@ import org.tallystick.ledger.proof.LogStart;
 
 /**
  * What a partition's next checkpoint is computed from. It is a function of the batches alone, so every replica expects
- * the same checkpoint and a leader has no say in what is trimmed. The replica and the store each keep one.
+ * the same checkpoint, and a leader can only choose to make it {@link #wary}. The replica and the store each keep one.
  */
 public final class LogSummary implements Encodable {
     /** See {@link #prefetch}. */
@@ -316,9 +316,9 @@ public final class LogSummary implements Encodable {
     }
 
     /** How many marks that checkpoint trims. */
-    private int trimmedMarks(long timeMillis, Retention retention) {
+    private int trimmedMarks(long timeMillis, Retention retention, boolean isWary) {
         return expiredMarks(
-                timeMillis - doubtMillis(timeMillis, retention), gapUntil(timeMillis, retention), retention);
+                timeMillis - doubtMillis(timeMillis, retention), gapUntil(timeMillis, retention), retention, isWary);
     }
 
     private void onMarksChanged() {
@@ -345,20 +345,24 @@ public final class LogSummary implements Encodable {
      * True if by this clock, give or take the slack, a next checkpoint with this time dates no mark early and trims no mark early. Any
      * other error in its time only keeps data longer.
      */
-    public boolean keepsAllThatIsOwed(long timeMillis, long clockMillis, Retention retention) {
+    public boolean keepsAllThatIsOwed(long timeMillis, long clockMillis, Retention retention, boolean isWary) {
         long doubt = doubtMillis(timeMillis, retention);
         long slack = retention.clockSlackMillis();
         return (uncoveredBytes == 0 || timeMillis + doubt >= clockMillis - slack)
-                && trimmedMarks(timeMillis, retention) <= expiredMarks(clockMillis + slack, Ageing.NONE, retention);
+                && trimmedMarks(timeMillis, retention, isWary)
+                        <= expiredMarks(clockMillis + slack, Ageing.NONE, retention, isWary);
     }
 
     /** A mark that has expired takes those before it along, whatever their times: all their records are older. */
-    private int expiredMarks(long timeMillis, Ageing gap, Retention retention) {
+    private int expiredMarks(long timeMillis, Ageing gap, Retention retention, boolean isWary) {
+        long byAge = timeMillis - (isWary ? Ageing.waryMillis(retention) : 0);
+        long bySize =
+                timeMillis - (isWary && retention.leastMillis() > 0 ? Ageing.waryMillis(retention.leastAge()) : 0);
         int expired = trimPoints.count();
         while (expired > 0
-                && timeMillis < expiresAt(trimPoints.timeMillisAfter(expired - 1, gap), retention)
+                && byAge < expiresAt(trimPoints.timeMillisAfter(expired - 1, gap), retention)
                 && (totalBytes - trimPoints.totalBytes(expired - 1) < retention.bytes()
-                        || timeMillis < mayGoBySizeAt(trimPoints.timeMillisAfter(expired - 1, gap), retention))) {
+                        || bySize < mayGoBySizeAt(trimPoints.timeMillisAfter(expired - 1, gap), retention))) {
             expired--;
         }
         return expired;
@@ -437,7 +441,7 @@ public final class LogSummary implements Encodable {
 
     public boolean hasExpiredMarkAt(long timeMillis, Retention retention) {
         return timeMillis >= firstExpiryMillis(retention)
-                && expiredMarks(timeMillis, gapUntil(timeMillis, retention), retention) > 0;
+                && expiredMarks(timeMillis, gapUntil(timeMillis, retention), retention, false) > 0;
     }
 
     /** From when there is a mark to trim to, if no checkpoint is late. */
@@ -461,17 +465,26 @@ public final class LogSummary implements Encodable {
         return totalBytes;
     }
 
-    /** The one checkpoint that may follow {@code head} with this time. */
+    /** The checkpoint that follows {@code head} with this time. */
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         Snapshot here = snapshotAt(head, sequences);
-        int expired = trimmedMarks(timeMillis, retention);
+        return new Checkpoint(here, startAfter(trimmedMarks(timeMillis, retention, false), here), retention, removal);
+    }
+
+    /** That checkpoint with a wary trim, which is safe whatever leap a lying leader has hidden. See {@link Ageing#mustBeWary}. */
+    public Checkpoint wary(Checkpoint due, long timeMillis) {
+        Snapshot start = startAfter(trimmedMarks(timeMillis, due.retention(), true), due.here());
+        return start.equals(due.start()) ? due : new Checkpoint(due.here(), start, due.retention(), due.removal());
+    }
+
+    private Snapshot startAfter(int expired, Snapshot here) {
         Snapshot trimTo = expired == 0 ? trimPoints.start() : trimPoints.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         // But everybody replays the governance log from its first batch, and recoveries may begin it with checkpoints.
-        boolean isAllGone = head.partition() != Catalog.GOVERNANCE_PARTITION
-                && trimTo.head().nextOffset() == head.nextOffset();
-        return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);
+        boolean isAllGone = here.head().partition() != Catalog.GOVERNANCE_PARTITION
+                && trimTo.head().nextOffset() == here.head().nextOffset();
+        return isAllGone ? here : trimTo;
     }
 
     /** A liar may have dated the mark one slack early, and may date the trim one slack late. It may hide some of a leap, too. */

@@ -10,6 +10,9 @@ public interface Clock {
 
     long wallMillis();
 
+    /** For how long the wall clock is known not to have leapt ahead. Nothing is known from before this start. */
+    long steadyMillis();
+
     default long since(long time) {
         return now() - time;
     }

@@ -31,6 +31,7 @@ public final class CheckpointSchedule {
     private final Environment env;
     private final Partitions partitions;
     private final Checkpoints checkpoints;
+    private final Peers peers;
     private final Pacemaker pacemaker;
     private final LeaderTimeout timeout;
     private final BooleanSupplier lacksNoDecision;
@@ -40,6 +41,7 @@ public final class CheckpointSchedule {
             Environment env,
             Partitions partitions,
             Checkpoints checkpoints,
+            Peers peers,
             Pacemaker pacemaker,
             LeaderTimeout timeout,
             BooleanSupplier lacksNoDecision) {
@@ -47,6 +49,7 @@ public final class CheckpointSchedule {
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;
+        this.peers = peers;
         this.pacemaker = pacemaker;
         this.timeout = timeout;
     }
@@ -139,6 +142,15 @@ public final class CheckpointSchedule {
                         && (governanceHeight >= partitions.governanceHeight()
                                 || partition.chain.retention().equals(partition.retentionAt(governanceHeight))))
                 || partition.isDeletedAt(governanceHeight);
+    }
+
+    /** A leader may need any peer's vote (P8), so it goes by the least steady clock. A liar can so keep records a minute longer. */
+    public long leastSteadyMillis() {
+        long leastMillis = env.clock().steadyMillis();
+        for (Peer peer : peers.others()) {
+            leastMillis = Math.min(leastMillis, env.since(peer.steadySince) / 1000);
+        }
+        return leastMillis;
     }
 
     /** Voters in a following group take a checkpoint that puts a trim off, so a leader could make such ones for ever (P9). */

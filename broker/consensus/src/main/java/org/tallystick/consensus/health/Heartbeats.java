@@ -97,7 +97,8 @@ public final class Heartbeats {
         saidStrainMicros = Math.max(strain.micros(), isDue ? 0 : saidStrainMicros);
         number++;
         sentAt = env.now();
-        var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
+        var fitness =
+                new Heartbeat.Fitness(hasRoom(), env.wallMillis(), env.clock().steadyMillis());
         core.onSendingHeartbeat(number);
         boolean mayConfirm = core.ensureHeightSigned();
         // A slice is queued twice, as a relay and in a proposal.
@@ -166,6 +167,7 @@ public final class Heartbeats {
         peers.onOpinionHeard();
         Heartbeat.Fitness fitness = heartbeat.opinion().fitness();
         peer.hasRoom = fitness.hasRoom();
+        peer.steadySince = env.now() - 1000 * fitness.steadyMillis();
         peer.wallAheadMillis =
                 fitness.wallMillis() <= 0 ? 0 : Math.min(fitness.wallMillis(), 1L << 61) - env.wallMillis();
         // Heights are listed by partition, so that of the governance log comes first if at all.

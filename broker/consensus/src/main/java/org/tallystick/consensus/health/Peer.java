@@ -66,6 +66,9 @@ public final class Peer {
     boolean hasRoom = true;
     long wallAheadMillis;
 
+    /** When, by its own word, it started or its wall clock last leapt. */
+    long steadySince = Clock.NEVER;
+
     /** Both nodes' queues are in it, so an overloaded peer counts as a distant one. */
     private long lastRoundTripMicros;
 

@@ -266,7 +266,8 @@ public final class Proposer {
                                 checkpointMillis,
                                 env.wallMillis(),
                                 governanceHeight,
-                                checkpointSchedule.mayTrim(partition, governanceHeight))
+                                checkpointSchedule.mayTrim(partition, governanceHeight),
+                                checkpointSchedule.leastSteadyMillis())
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(

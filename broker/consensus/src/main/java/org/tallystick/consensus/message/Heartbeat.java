@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
+import org.tallystick.ledger.log.Retention;
 
 /**
  * Shows that a node is alive, and how far its partitions have come.
@@ -81,7 +83,6 @@ public record Heartbeat(
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      * @param heard the boot of the receiver's last heartbeat that the sender has had, plus that heartbeat's number. It shows
      *     without any clock that this one was sent later. The number is negative if the sender does not confirm its heights by it
-     * @param fitness only for what operators are shown
      * @param storedStart the start number in the receiver's latest envelope on the sender's disk, or 0
      */
     public record Opinion(
@@ -103,7 +104,17 @@ public record Heartbeat(
 
         /** From a node that has had no heartbeat of the receiver's, and says nothing of its links, its disk and its clock. */
         public Opinion(long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros) {
-            this(accused, 0, isStopping, strainMicros, 0, clockMicros, echoMicros, 0, new Fitness(true, 0), 0);
+            this(
+                    accused,
+                    0,
+                    isStopping,
+                    strainMicros,
+                    0,
+                    clockMicros,
+                    echoMicros,
+                    0,
+                    new Fitness(true, 0, Retention.BRIEF_MILLIS),
+                    0);
         }
 
         static Opinion read(ByteReader in) {
@@ -116,7 +127,7 @@ public record Heartbeat(
                     in.i64(),
                     in.i64(),
                     in.i64(),
-                    new Fitness(in.bool(), in.i64()),
+                    Fitness.read(in),
                     in.i64());
         }
 
@@ -130,7 +141,7 @@ public record Heartbeat(
                     .i64(clockMicros)
                     .i64(echoMicros)
                     .i64(heard);
-            out.bool(fitness.hasRoom).i64(fitness.wallMillis).i64(storedStart);
+            out.put(fitness).i64(storedStart);
         }
     }
 
@@ -138,8 +149,27 @@ public record Heartbeat(
      * What else a node needs to vote for a batch.
      *
      * @param wallMillis its time of day, or 0 if it does not say
+     * @param steadyMillis for how long that has not leapt. It is rounded down to fit 7 bits, and ends where it no longer matters
      */
-    public record Fitness(boolean hasRoom, long wallMillis) {}
+    public record Fitness(boolean hasRoom, long wallMillis, long steadyMillis) implements Encodable {
+        private static final long UNIT_MILLIS = 4000;
+
+        public Fitness {
+            MalformedException.require(steadyMillis >= 0, "a clock cannot have been steady for less than no time");
+            steadyMillis = Math.min(steadyMillis, Retention.BRIEF_MILLIS) / UNIT_MILLIS * UNIT_MILLIS;
+        }
+
+        static Fitness read(ByteReader in) {
+            int state = in.u8();
+            return new Fitness((state & 1) != 0, in.i64(), Retention.BRIEF_MILLIS - (state >> 1) * UNIT_MILLIS);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            int missingUnits = (int) ((Retention.BRIEF_MILLIS - steadyMillis) / UNIT_MILLIS);
+            out.u8((missingUnits << 1) | (hasRoom ? 1 : 0)).i64(wallMillis);
+        }
+    }
 
     public Heartbeat {
         requireU64(number);

@@ -106,4 +106,9 @@ class WavesInStepTest implements Clock {
     public long wallMillis() {
         return now / 1000;
     }
+
+    @Override
+    public long steadyMillis() {
+        return now / 1000;
+    }
 }

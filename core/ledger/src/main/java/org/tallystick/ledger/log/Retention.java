@@ -18,6 +18,9 @@ public record Retention(long millis, long bytes, long leastMillis) implements En
     /** As far as honest clocks may be apart (P8). */
     public static final long MAX_CLOCK_SLACK_MILLIS = 30_000;
 
+    /** A shorter retention has no spare minute for a leap of the clocks, so the voters watch their own clocks for one. */
+    public static final long BRIEF_MILLIS = 480_000;
+
     /**
      * The limit by size is off. It would bound a partition's room on the disks, but any publisher could then push
      * others' messages out before their time. Set one where room matters more than age, and the publishers are trusted.
