@@ -34,7 +34,7 @@ An idle partition with a brief retention makes a checkpoint every eighth of it, 
 | No constant spare time at all, so that a mark's first gap counts for nothing | Built first. Each mark was put off to the very time of the next, and was thinned out with it, so a busy partition never trimmed. |
 | The longest gap between checkpoints, in place of the longest step | With one clock 25 s ahead the gaps were 26 s and the steps 6, and `ClocksSecondsApartTest` had trimmed 18 messages where it demands 30. |
 | A spare time of 2 minutes for every retention | It makes 40 s four times as long, on every disk and at all times. |
-| Allow for a lying leader at every retention | Voters must take a time that is 30 s off either way (P8), so a liar can spread 60 s of a leap over other steps. That minute is added from a retention of 8 minutes on. Below that it takes a quorum's leap and a lying leader at the same moment, which the threat model says. |
+| Allow for a lying leader at every retention | Voters must take a time that is 30 s off either way (P8), so a liar can spread 60 s of a leap over other steps. That minute is added from a retention of 8 minutes on. Below that a quorum's leap and a lying leader could still drop records early, until the fix of [NEW-CORE-101](bugs/bug-new-core-101.md). |
 
 **With waves,** three tests moved. A trim's certificate now waits longer for its sync, so a power cut at that moment lost it, and a resend rightly got its receipt once more. That story now has both cases.
 Routine checkpoints come up to half a second later, which took a retention of 40 s with a leap to 55.1 s. A checkpoint had come 0.1 s before the expiry, and the trim had to wait an interval after it. Such a checkpoint now comes earlier. The test's bound of 54 s was raised at first, and has been put back.

@@ -23,7 +23,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 
-/** A following group is away for 40 s, while group 0 decides something. It then needs a while to hear from group 0 again. */
+/** A following group is away while group 0 decides something. It then needs a while to hear from group 0 again. */
 class MissedDecisionsTest {
     private static final int GROUP = 1;
     private static final int PARTITION = 2;
@@ -36,8 +36,9 @@ class MissedDecisionsTest {
         node(0).submit(message(0));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
         // An outage counts towards a retention only if the records have seen as long a one before.
+        // Both include the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
-        exchange.runFor(50 * SECOND);
+        exchange.runFor(110 * SECOND);
         IntStream.range(0, MEMBERS)
                 .forEach(member -> exchange.start(GROUP, member, node(member).journal()));
         exchange.runUntil(() -> node(0).height(PARTITION) == 3);
@@ -79,7 +80,7 @@ class MissedDecisionsTest {
         exchange.hearsParent = _ -> false;
         decide(new SetRetention("topic", Retention.DEFAULT));
 
-        IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 40_000);
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 100_000);
         exchange.hearsParent = _ -> true;
 
         assertThat(exchange.happensWithin(15 * SECOND, this::isTrimmed)).isFalse();
@@ -166,7 +167,7 @@ class MissedDecisionsTest {
 
     /** A paused node is woken by a resend. */
     private void comeBack(boolean restarts) {
-        exchange.runFor(40 * SECOND);
+        exchange.runFor(100 * SECOND);
         exchange.hearsParent = _ -> false;
         for (int member = 0; member < MEMBERS; member++) {
             if (restarts) {

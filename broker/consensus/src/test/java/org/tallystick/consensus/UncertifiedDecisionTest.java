@@ -29,7 +29,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
-/** The power fails everywhere when a decision has been acknowledged, and no disk has its certificate yet. It comes back 40 s later. */
+/** The power fails everywhere when a decision has been acknowledged, and no disk has its certificate yet. It comes back 100 s later. */
 class UncertifiedDecisionTest {
     private static final int LOG = Catalog.GOVERNANCE_PARTITION;
     private static final int PARTITION = 1;
@@ -43,8 +43,9 @@ class UncertifiedDecisionTest {
         node(0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
         // An outage counts towards a retention only if the records have seen as long a one before.
+        // Both include the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
-        exchange.runFor(50 * SECOND);
+        exchange.runFor(110 * SECOND);
         IntStream.range(0, MEMBERS)
                 .forEach(member -> exchange.start(0, member, node(member).journal()));
         exchange.runUntil(() -> node(0).height(PARTITION) == 3);
@@ -178,7 +179,7 @@ class UncertifiedDecisionTest {
     private void cutThePower(IntPredicate comesBack) {
         long decidedAt = node(0).height(LOG);
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
-        exchange.runFor(40 * SECOND);
+        exchange.runFor(100 * SECOND);
         for (int member : IntStream.range(0, MEMBERS).filter(comesBack).toArray()) {
             exchange.start(0, member, beforeTheLastCertificate(node(member).journal()));
             assertThat(node(member).height(LOG)).isEqualTo(decidedAt - 1);

@@ -30,25 +30,18 @@ class WaryTrimsTest {
 
     @Test
     void votersWhoseClocksLeaptRefuseALeadersEarlyTrim() {
-        assertThat(microsKeptAcrossAHiddenLeap(A_MINUTE, 0)).isBetween(60 * SECOND, 140 * SECOND);
+        assertThat(microsKeptAcrossAHiddenLeap(0)).isBetween(60 * SECOND, 140 * SECOND);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void soDoVotersWhoseClocksLeaptWhileTheyWereDown(int restarts) {
-        assertThat(microsKeptAcrossAHiddenLeap(A_MINUTE, restarts)).isBetween(60 * SECOND, 140 * SECOND);
-    }
-
-    @Test
-    void aBriefLeastAgeIsKeptToo() {
-        var retention = new Retention(Retention.DEFAULT.millis(), 2000, 60_000);
-
-        assertThat(microsKeptAcrossAHiddenLeap(retention, 0)).isBetween(60 * SECOND, 140 * SECOND);
+        assertThat(microsKeptAcrossAHiddenLeap(restarts)).isBetween(60 * SECOND, 140 * SECOND);
     }
 
     @Test
     void aLeaderThatNeedsARestartedNodesVoteKeepsItsViewAndItsPace() {
-        begin(A_MINUTE);
+        begin();
         IntStream.range(0, 40).forEach(_ -> publishForASecond());
         restart(VOTERS.getFirst());
         exchange.runFor(5 * SECOND);
@@ -69,7 +62,7 @@ class WaryTrimsTest {
     @Test
     void aMemberThatAlwaysClaimsALeapKeepsRecordsOnlyAMinuteLonger() {
         falsifyHeartbeatsToTheLeader(VOTERS.subList(0, 1), 0);
-        long acknowledgedAt = begin(A_MINUTE);
+        long acknowledgedAt = begin();
 
         for (int second = 0; second < 150 && !isTrimmed(); second++) {
             publishForASecond();
@@ -79,10 +72,10 @@ class WaryTrimsTest {
     }
 
     /** The leader's dates gain two seconds with each batch, and the others then leap to them. It pays no heed to anybody's leap. */
-    private long microsKeptAcrossAHiddenLeap(Retention retention, int restarts) {
+    private long microsKeptAcrossAHiddenLeap(int restarts) {
         falsifyHeartbeatsToTheLeader(VOTERS, Retention.BRIEF_MILLIS);
         exchange.runFor(30 * SECOND);
-        long acknowledgedAt = begin(retention);
+        long acknowledgedAt = begin();
         MemoryExchange.Node leader = exchange.node(0, LEADER);
 
         for (int second = 0; second < 150 && !isTrimmed(); second++) {
@@ -135,8 +128,8 @@ class WaryTrimsTest {
     }
 
     /** Returns when the first message was acknowledged. */
-    private long begin(Retention retention) {
-        exchange.govern(new CreateTopic("topic", 1, retention, false, 1));
+    private long begin() {
+        exchange.govern(new CreateTopic("topic", 1, A_MINUTE, false, 1));
         publish();
         return exchange.now;
     }

@@ -162,6 +162,28 @@ class LogSummaryTest {
                 .isGreaterThan(36_000 * SECOND);
     }
 
+    @ParameterizedTest
+    @CsvSource({"60, 0, 60", "479, 0, 60", "480, 0, 0", "600, 60, 60", "2000, 480, 0"})
+    void aWaryTrimWaitsAMinuteLongerForABriefRetentionOrLeastAge(long seconds, long leastSeconds, long laterSeconds) {
+        retention = new Retention(seconds * SECOND, leastSeconds > 0 ? 2000 : Retention.UNLIMITED, leastSeconds * SECOND);
+        putsOffTrims = true;
+        long heldSeconds = 0;
+        boolean isTrimmedWarily = false;
+
+        for (int second = 0; second < 1000 && !isTrimmedWarily; second++) {
+            passSecond(true);
+            var due = summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE);
+            isTrimmedWarily = summary.wary(due, now).start().height() > 0;
+            heldSeconds += due.start().height() > 0 && !isTrimmedWarily ? 1 : 0;
+        }
+
+        assertThat(isTrimmedWarily).isTrue();
+        assertThat(heldSeconds).isEqualTo(laterSeconds);
+        long awaitedMillis = (leastSeconds > 0 ? leastSeconds : seconds) * SECOND;
+        assertThat(Ageing.mustBeWary(awaitedMillis - 1, retention)).isEqualTo(laterSeconds > 0);
+        assertThat(Ageing.mustBeWary(awaitedMillis, retention)).isFalse();
+    }
+
     /** Voters accept a checkpoint a minute, since a publisher may have asked for it. A leader needs no right to publish for that. */
     @Test
     void checkpointsThatCoverNothingPushNoRecordOutOfASizeLimit() {
