@@ -22,7 +22,7 @@ If it prepared the mark before that time, the retention has passed. If it did so
 
 **What it costs.** Nothing changes for a retention of 8 minutes or more, or while all nodes run steadily. After any node's restart or leap, a briefer one keeps up to twice as much, and at most a minute's more, for one retention.
 Meanwhile a partition with an expired mark makes a checkpoint in every interval. A liar can claim a leap for ever, which costs what the first option always would. A leader that proposes a trim just before it hears of a leap loses that node's vote on it, and its view if it needed the vote.
-A thread that is held up for 50 ms between reading the two clocks looks like a leap.
+The fix adds about 100 lines to the code that safety rests on. To make room, the judging of who should lead has moved out of it, from `Peers` to `LeaderFitness`.
 
 **Two tests' premise moved.** `MissedDecisionsTest` and `UncertifiedDecisionTest` restart a whole group once its records have expired, and their controls demand a trim within 10 s. Those failed, and the other cases would have passed without the guards that they test.
 Their outages are now a minute longer, so that the records have again expired. Their limits are unchanged.

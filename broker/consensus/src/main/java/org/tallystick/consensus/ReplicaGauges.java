@@ -104,7 +104,7 @@ public final class ReplicaGauges {
     }
 
     public MemberConduct conduct(int member) {
-        return peers.conduct(member);
+        return peers.fitness.conduct(member);
     }
 
     /** The exchange's format level, by the governance log that this replica has. */

@@ -45,6 +45,7 @@ class CoreWallTest {
     /** These lie among the heuristics, but tell the core what peers hold or have sent, or keep it from acting on outdated governance. */
     private static final List<String> SAFETY_CLASSES = List.of(
             "Replica",
+            "TurnClock",
             "health/Heartbeats",
             "health/HeightTable",
             "health/Lag",

@@ -38,7 +38,7 @@ class MissedDecisionsTest {
         // An outage counts towards a retention only if the records have seen as long a one before.
         // Both include the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
-        exchange.runFor(110 * SECOND);
+        exchange.happensWithin(110 * SECOND, () -> false);
         IntStream.range(0, MEMBERS)
                 .forEach(member -> exchange.start(GROUP, member, node(member).journal()));
         exchange.runUntil(() -> node(0).height(PARTITION) == 3);
@@ -167,7 +167,7 @@ class MissedDecisionsTest {
 
     /** A paused node is woken by a resend. */
     private void comeBack(boolean restarts) {
-        exchange.runFor(100 * SECOND);
+        exchange.happensWithin(100 * SECOND, () -> false);
         exchange.hearsParent = _ -> false;
         for (int member = 0; member < MEMBERS; member++) {
             if (restarts) {

@@ -45,7 +45,7 @@ class UncertifiedDecisionTest {
         // An outage counts towards a retention only if the records have seen as long a one before.
         // Both include the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
-        exchange.runFor(110 * SECOND);
+        exchange.happensWithin(110 * SECOND, () -> false);
         IntStream.range(0, MEMBERS)
                 .forEach(member -> exchange.start(0, member, node(member).journal()));
         exchange.runUntil(() -> node(0).height(PARTITION) == 3);
@@ -179,7 +179,7 @@ class UncertifiedDecisionTest {
     private void cutThePower(IntPredicate comesBack) {
         long decidedAt = node(0).height(LOG);
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
-        exchange.runFor(100 * SECOND);
+        exchange.happensWithin(100 * SECOND, () -> false);
         for (int member : IntStream.range(0, MEMBERS).filter(comesBack).toArray()) {
             exchange.start(0, member, beforeTheLastCertificate(node(member).journal()));
             assertThat(node(member).height(LOG)).isEqualTo(decidedAt - 1);

@@ -109,7 +109,7 @@ public final class CatchUp {
             throttle.onProgress(member);
         }
         // Some leader's batches may reach this node only by fetching, and its clients wait for those.
-        if (peers.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && isFree(member)) {
+        if (peers.fitness.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && isFree(member)) {
             Source source = sources.get(member);
             if (env.since(source.promptedAt) >= Timings.TICK_MICROS) {
                 source.promptedAt = env.now();
@@ -336,7 +336,7 @@ public final class CatchUp {
      * trust. And a batch that no quorum has prepared may be a rival of the one that was certified.
      */
     private long graceMicros(Partition partition) {
-        if ((peers.unfit() >> partition.leader() & 1) != 0) {
+        if ((peers.fitness.unfit() >> partition.leader() & 1) != 0) {
             return 0;
         }
         Slot next = partition.slots().isEmpty() ? null : partition.slots().getFirst();

@@ -72,7 +72,7 @@ final class CatchUpThrottle {
         int voting = 0;
         for (Peer peer : peers.others()) {
             advancing += env.since(progressAt[peer.member]) < LIVE_MICROS ? 1 : 0;
-            voting += peers.isVoting(peer.member) && !peers.isQuiet(peer.member) ? 1 : 0;
+            voting += peers.isVoting(peer.member) && !peers.fitness.isQuiet(peer.member) ? 1 : 0;
         }
         return advancing > env.seat().maxFaulty() && voting >= env.seat().quorum();
     }
@@ -92,7 +92,7 @@ final class CatchUpThrottle {
 
     /** An unfit peer may be frozen, starved or lying, and would keep a partition to itself for its whole turn. So others go first. */
     long extraWaitMicros(int member) {
-        return (peers.unfit() >> member & 1) != 0 ? CatchUp.LEFT_TO_OTHERS_MICROS : 0;
+        return (peers.fitness.unfit() >> member & 1) != 0 ? CatchUp.LEFT_TO_OTHERS_MICROS : 0;
     }
 
     /** A query is charged as a full reply, and what the reply lacks is given back. */

@@ -76,7 +76,7 @@ public final class ControlledShutdown {
             boolean isAsGood = chosen < 0
                     || peers.verdicts.hasServedProbation(member)
                     || !peers.verdicts.hasServedProbation(partition.leaderOf(chosen));
-            if (isStaying(peers.get(member)) && peers.isFit(member) && isAsGood) {
+            if (isStaying(peers.get(member)) && peers.fitness.isFit(member) && isAsGood) {
                 chosen = view;
             }
         }

@@ -45,7 +45,7 @@ public final class Detours {
 
     private int find(Peer target) {
         List<Peer> others = peers.others();
-        if (peers.isLostOnlyHere(target.member) || (peers.isAlive(target.member) && isDeaf(target))) {
+        if (peers.fitness.isLostOnlyHere(target.member) || (peers.isAlive(target.member) && isDeaf(target))) {
             for (int step = 0; step < others.size(); step++) {
                 Peer third = others.get((target.member + step) % others.size());
                 if (third.member != target.member && links(third, target)) {
@@ -57,8 +57,8 @@ public final class Detours {
     }
 
     private boolean links(Peer third, Peer target) {
-        return peers.isFit(third.member)
-                && !peers.isQuiet(third.member)
+        return peers.fitness.isFit(third.member)
+                && !peers.fitness.isQuiet(third.member)
                 && !isDeaf(third)
                 && isContentWith(third, target)
                 && isContentWith(target, third);

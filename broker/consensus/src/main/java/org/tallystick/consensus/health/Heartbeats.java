@@ -65,7 +65,7 @@ public final class Heartbeats {
 
     /** An accusation, a missed member, a change in this node's fitness, or a beat that it owes does not wait for the next heartbeat. */
     public boolean hasNews() {
-        return (peers.accused() & ~saidAccused) != 0
+        return (peers.fitness.accused() & ~saidAccused) != 0
                 || (peers.beats.missed() & ~saidMissed) != 0
                 || saidFit != peers.claimsToBeFit()
                 || areHeightsAwaited()
@@ -88,7 +88,7 @@ public final class Heartbeats {
             return;
         }
         boolean isFit = peers.claimsToBeFit();
-        long accused = peers.accused();
+        long accused = peers.fitness.accused();
         saidFit = isFit;
         saidAccused = accused;
         saidMissed = peers.beats.missed();

@@ -69,7 +69,7 @@ public final class JointChanges {
 
     /** Call it after {@link Peers#update}. */
     public void tick() {
-        if (!peers.isCaughtUp() || !peers.isQuorumVoting()) {
+        if (!peers.isCaughtUp() || !peers.fitness.isQuorumVoting()) {
             lookedAt = Clock.NEVER;
             return;
         }
@@ -125,7 +125,7 @@ public final class JointChanges {
     private void reportOnce(Peer peer) {
         if ((unreported >> peer.member & 1) != 0) {
             unreported &= ~(1L << peer.member);
-            String reason = peers.isShunned(peer.member)
+            String reason = peers.fitness.isShunned(peer.member)
                     ? "too many members accuse it"
                     : peer.saysFit
                             ? "it has been silent for " + env.since(peer.heardAt) / 1000 + " ms"

@@ -52,12 +52,12 @@ public final class Pacemaker {
      */
     public boolean leavesAtOnce(Partition partition) {
         boolean isUnfit =
-                isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : isLeaderOfNoUse(partition);
+                isLeftToItsTimer(partition) ? !peers.fitness.mayBeVoting(partition.leader()) : isLeaderOfNoUse(partition);
         return isUnfit && isAnyMemberFit();
     }
 
     private boolean isLeaderOfNoUse(Partition partition) {
-        return !peers.isFit(partition.leader())
+        return !peers.fitness.isFit(partition.leader())
                 || (partition.id != Catalog.GOVERNANCE_PARTITION
                         && peers.verdicts.isAloneInRefusingRecords(partition.leader()));
     }
@@ -65,7 +65,7 @@ public final class Pacemaker {
     /** If none is, each next leader would be left at once too, as fast as the network allows. So all are left to their timers. */
     private boolean isAnyMemberFit() {
         for (int member = 0; member < env.seat().size(); member++) {
-            if (peers.isFit(member)) {
+            if (peers.fitness.isFit(member)) {
                 return true;
             }
         }
@@ -194,7 +194,7 @@ public final class Pacemaker {
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
     private long nextFitView(Partition partition, long from, int excluded) {
         for (long view = from; view < from + env.seat().size(); view++) {
-            if (partition.leaderOf(view) != excluded && peers.isFit(partition.leaderOf(view))) {
+            if (partition.leaderOf(view) != excluded && peers.fitness.isFit(partition.leaderOf(view))) {
                 return view;
             }
         }
@@ -218,7 +218,7 @@ public final class Pacemaker {
         if (!blames
                 && member == partition.leader()
                 && view <= partition.view() + env.seat().size()
-                && peers.isFit(partition.leaderOf(view))) {
+                && peers.fitness.isFit(partition.leaderOf(view))) {
             boolean isHurried = view == partition.view() + env.seat().size() && mayHurry(partition);
             if (isHurried || mayPlan(partition)) {
                 ask(partition, view, false);

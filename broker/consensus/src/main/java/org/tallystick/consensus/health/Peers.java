@@ -1,7 +1,6 @@
 package org.tallystick.consensus.health;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
@@ -21,6 +20,7 @@ public final class Peers {
     final BeatDetector beats;
     final Verdicts verdicts;
     public final Detours detours;
+    public final LeaderFitness fitness;
 
     /** What its peers' heights say. It says the same itself, unless it is away for a {@link Shortage}. */
     private Standing byHeights = Standing.CATCHING_UP;
@@ -29,21 +29,12 @@ public final class Peers {
     private long startedAt = Clock.NEVER;
 
     private boolean isSelfFit;
-    private boolean isQuorumVoting;
     private boolean isAlerted;
 
     private long updatedAt = Clock.NEVER;
 
     /** A quorum has been heard from since then. */
     private long quorumHeardAt = Clock.NEVER;
-
-    /** Bit m is set if more than f members accuse member m. */
-    private long widelyAccused;
-
-    /** Bit m is set if member m was unfit or unheard at the last update, and this node was in a position to tell. */
-    private long unfit;
-
-    private long absent;
 
     /** True once the node is about to stop. See {@link ControlledShutdown}. */
     boolean isLeaving;
@@ -58,6 +49,7 @@ public final class Peers {
         this.shortage = shortage;
         others = usual.others();
         beats = new BeatDetector(env, usual);
+        fitness = new LeaderFitness(env, this, timeout, lateness);
         verdicts = new Verdicts(env, this);
         detours = new Detours(env, this);
     }
@@ -149,16 +141,6 @@ public final class Peers {
         return member == env.self() ? isSelfFit : isAlive(member) && get(member).saysFit;
     }
 
-    /** While it is not, every slice is late whoever leads, and the member that the others wait for has no time to spare. */
-    public boolean isQuorumVoting() {
-        return isQuorumVoting;
-    }
-
-    /** Whether the member should lead, as far as this replica can tell. */
-    public boolean isFit(int member) {
-        return !isShunned(member) && (member == env.self() ? isSelfFit : seemsFit(get(member)));
-    }
-
     /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
     public long quorumSilenceMicros() {
         return Math.max(0, env.since(quorumHeardAt) - 2 * env.tuning().heartbeatMicros());
@@ -166,60 +148,6 @@ public final class Peers {
 
     boolean claimsToBeFit() {
         return isSelfFit;
-    }
-
-    private boolean seemsFit(Peer peer) {
-        return !isMissedByAQuorum(peer) && mayBeVoting(peer.member);
-    }
-
-    private boolean isMissedByAQuorum(Peer peer) {
-        return (beats.missedByAQuorum() >> peer.member & 1) != 0;
-    }
-
-    boolean mayBeVoting(int member) {
-        return isVoting(member) || (member != env.self() && hasJustCaughtUp());
-    }
-
-    /** The others may then be a moment behind this node, and get the benefit of the doubt. */
-    private boolean hasJustCaughtUp() {
-        return env.since(timeout.caughtUpSince()) <= timeout.silenceMicros();
-    }
-
-    /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
-    boolean isShunned(int member) {
-        return (widelyAccused >> member & 1) != 0
-                && Long.bitCount(widelyAccused) <= env.seat().maxFaulty();
-    }
-
-    /** True if it is shunned, and this node has reason of its own to think that it would misuse a slice. */
-    public boolean isDistrusted(int member) {
-        return isShunned(member) && lateness.isSentenced(member);
-    }
-
-    public MemberConduct conduct(int member) {
-        return new MemberConduct(isShunned(member), lateness.equivocations(member));
-    }
-
-    public boolean isQuiet(int member) {
-        return member != env.self() && lateness.isQuiet(get(member));
-    }
-
-    /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
-    public boolean isLostOnlyHere(int member) {
-        boolean isLost = !isAlive(member) || (isQuiet(member) && beats.isMissedByFew(member));
-        return isLost && (widelyAccused >> member & 1) == 0;
-    }
-
-    /** One bit for each member that this node thinks should lead nothing. */
-    long accused() {
-        long accused = 0;
-        for (Peer peer : others) {
-            if (standing == Standing.CURRENT
-                    && ((!isAlive(peer.member) && !hasJustCaughtUp()) || lateness.accuses(peer.member))) {
-                accused |= 1L << peer.member;
-            }
-        }
-        return accused;
     }
 
     /** A member that asks to rejoin must own up to being unfit, which costs it the partitions that it leads. */
@@ -240,45 +168,10 @@ public final class Peers {
         beats.update(elapsedMicros, quorumHeardAt);
         onOpinionHeard();
         lateness.update(elapsedMicros, standing == Standing.CURRENT);
-        countAccusers();
-        isQuorumVoting = IntStream.range(0, env.seat().size())
-                        .filter(member -> isVoting(member) && !isQuiet(member))
-                        .count()
-                >= env.seat().quorum();
-        long absentBefore = absent;
-        absent = 0;
-        unfit = 0;
-        for (int member = 0; member < env.seat().size() && isCaughtUp(); member++) {
-            unfit |= isFit(member) && !isLostOnlyHere(member) ? 0 : 1L << member;
-            // One that only this node misses may still hear it, and need its votes.
-            absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
-        }
+        fitness.update();
         verdicts.update();
         detours.update();
-        if (absent != absentBefore) {
-            env.effects().absent(absent);
-        }
-    }
-
-    public long unfit() {
-        return unfit;
-    }
-
-    private void countAccusers() {
-        long own = accused() | (isLeaving ? 1L << env.self() : 0);
-        widelyAccused = 0;
-        for (int member = 0; member < env.seat().size(); member++) {
-            Peer suspect = get(member);
-            long accusers = own >> suspect.member & 1;
-            for (Peer peer : others) {
-                accusers += isAlive(peer.member) && peer.objectsTo(suspect.member) ? 1 : 0;
-            }
-            if (accusers > env.seat().maxFaulty()) {
-                widelyAccused |= 1L << suspect.member;
-                suspect.wellSince = env.now();
-                lateness.onShunned(suspect);
-            }
-        }
+        fitness.reportAbsent();
     }
 
     private void updateStanding(boolean remembersItsVotes) {

@@ -84,7 +84,7 @@ public final class Rejoins {
     /** Keeps the partition's leader where it can. */
     private void move(Partition partition, int member, long boot) {
         core.onRejoin(member, boot, partition);
-        if (partition.isStarted() && partition.leader() != member && peers.isFit(partition.leader())) {
+        if (partition.isStarted() && partition.leader() != member && peers.fitness.isFit(partition.leader())) {
             pacemaker.renew(partition);
         } else {
             // Members may disagree on who is fit to lead next. Plans for different views never add up, but complaints

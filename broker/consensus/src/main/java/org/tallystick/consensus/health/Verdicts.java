@@ -17,10 +17,10 @@ final class Verdicts {
     void update() {
         givenUp = 0;
         for (Peer peer : peers.others()) {
-            boolean isPlain = peers.isShunned(peer.member) || (peers.isAlive(peer.member) && !peer.saysFit);
+            boolean isPlain = peers.fitness.isShunned(peer.member) || (peers.isAlive(peer.member) && !peer.saysFit);
             givenUp |= isPlain ? 1L << peer.member : 0;
         }
-        givenUp = (givenUp | peers.beats.missedByAQuorum()) & peers.unfit();
+        givenUp = (givenUp | peers.beats.missedByAQuorum()) & peers.fitness.unfit();
     }
 
     /** One bit for each unfit member that the other honest ones find unfit too, so that asking to leave it is not in vain. */
@@ -42,7 +42,7 @@ final class Verdicts {
                 && peer.saysFit
                 && !peer.isLeaving()
                 && !isAloneInRefusingRecords(member)
-                && peers.isFit(member)
+                && peers.fitness.isFit(member)
                 && env.since(peer.wellSince) >= env.tuning().probationMicros();
     }
 }

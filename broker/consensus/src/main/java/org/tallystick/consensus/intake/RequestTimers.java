@@ -100,7 +100,7 @@ public final class RequestTimers {
             pacemaker.complain(partition);
         }
         if (hasWork
-                && ((peers.unfit() >> partition.leader() & 1) != 0
+                && ((peers.fitness.unfit() >> partition.leader() & 1) != 0
                         || partition.needsRenewal()
                         || !partition.isStarted())) {
             urgent.add(partition);
@@ -130,7 +130,7 @@ public final class RequestTimers {
         for (Peer leader : peers.others()) {
             var toCountAnew = new ArrayList<PublisherQueue>(0);
             lateness.setOldestSlice(
-                    leader.member, oldestSliceMicros(leader.member, toCountAnew), peers.isQuorumVoting());
+                    leader.member, oldestSliceMicros(leader.member, toCountAnew), peers.fitness.isQuorumVoting());
             toCountAnew.forEach(requests::countAnew);
         }
     }
@@ -164,7 +164,7 @@ public final class RequestTimers {
                     || queue.mayHaveLostToARival()
                     || !requests.isValidForEveryLeader(queue)) {
                 queues.remove();
-            } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp() || !peers.isQuorumVoting()) {
+            } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp() || !peers.fitness.isQuorumVoting()) {
                 // This age can only raise the allowance, which another member's app must not do with a bad signature.
                 boolean isSound = queue.first().isSigned() || queue.first().issuer() == env.self();
                 return Math.max(oldest, isSound ? waited : 0);
@@ -230,18 +230,18 @@ public final class RequestTimers {
 
     /** A leader that has frozen needs no witness, and one that has been heard since the slice was late has not. */
     private boolean wasHeardSince(int leader, long microsAgo) {
-        return env.since(peers.get(leader).heardAt()) <= microsAgo && peers.isFit(leader);
+        return env.since(peers.get(leader).heardAt()) <= microsAgo && peers.fitness.isFit(leader);
     }
 
     /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
     private boolean isAboutToBeReplaced(int leader) {
-        return !peers.isLostOnlyHere(leader) && (peers.isQuiet(leader) || !peers.isFit(leader));
+        return !peers.fitness.isLostOnlyHere(leader) && (peers.fitness.isQuiet(leader) || !peers.fitness.isFit(leader));
     }
 
     /** Call it after {@link Peers#update}. */
     public void tick() {
-        long newlyUnfit = peers.unfit() & ~unfit;
-        unfit = peers.unfit();
+        long newlyUnfit = peers.fitness.unfit() & ~unfit;
+        unfit = peers.fitness.unfit();
         for (int i = watched.nextSetBit(0); newlyUnfit != 0 && i >= 0; i = watched.nextSetBit(i + 1)) {
             if ((newlyUnfit >> partitions.get(i).leader() & 1) != 0) {
                 urgent.add(partitions.get(i));
@@ -306,7 +306,7 @@ public final class RequestTimers {
             return NONE;
         }
         boolean mayHelp =
-                (peers.isQuorumVoting() || isLeaderUnfit) && (!isAboutToBeReplaced(leader) || waited >= 2 * period);
+                (peers.fitness.isQuorumVoting() || isLeaderUnfit) && (!isAboutToBeReplaced(leader) || waited >= 2 * period);
         if (mayHelp || isLongOverdue) {
             if (env.since(queue.resentAt) >= period) {
                 requests.resendToLeader(queue);

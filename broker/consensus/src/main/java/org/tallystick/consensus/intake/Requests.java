@@ -203,7 +203,7 @@ public final class Requests {
                 relays.send(partition.leader(), request.submission());
             }
             passOn(queue);
-        } else if (!peers.isDistrusted(partition.leader())) {
+        } else if (!peers.fitness.isDistrusted(partition.leader())) {
             // Otherwise it waits for the next leader, who would first have to untangle what this one had made of it.
             relay(partition.leader(), request);
         }

@@ -165,7 +165,8 @@ class LogSummaryTest {
     @ParameterizedTest
     @CsvSource({"60, 0, 60", "479, 0, 60", "480, 0, 0", "600, 60, 60", "2000, 480, 0"})
     void aWaryTrimWaitsAMinuteLongerForABriefRetentionOrLeastAge(long seconds, long leastSeconds, long laterSeconds) {
-        retention = new Retention(seconds * SECOND, leastSeconds > 0 ? 2000 : Retention.UNLIMITED, leastSeconds * SECOND);
+        retention =
+                new Retention(seconds * SECOND, leastSeconds > 0 ? 2000 : Retention.UNLIMITED, leastSeconds * SECOND);
         putsOffTrims = true;
         long heldSeconds = 0;
         boolean isTrimmedWarily = false;

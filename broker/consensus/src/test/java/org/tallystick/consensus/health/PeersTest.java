@@ -71,7 +71,7 @@ class PeersTest {
         }
 
         assertThat(List.of(frozen, heard))
-                .allMatch(peer -> lateness.accuses(peer.member) && peers.isShunned(peer.member))
+                .allMatch(peer -> lateness.accuses(peer.member) && peers.fitness.isShunned(peer.member))
                 .filteredOn(peer -> lateness.isSentenced(peer.member))
                 .containsExactly(heard);
     }

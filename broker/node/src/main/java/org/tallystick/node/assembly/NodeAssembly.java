@@ -15,6 +15,7 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.catchup.GovernanceBranch;
 import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -186,13 +187,24 @@ public final class NodeAssembly {
         }
     }
 
+    /** A pause between reading the two clocks would look like a leap of the wall clock, so they are then read again. */
+    private void tellTheTime() {
+        long nowMicros;
+        long dateMillis;
+        do {
+            nowMicros = platform.nowMicros();
+            dateMillis = platform.dateMillis();
+        } while (platform.nowMicros() - nowMicros > Timings.TICK_MICROS);
+        replica.setTime(nowMicros, dateMillis);
+    }
+
     /**
      * One turn of the replica's thread. Returns the time by which the next is due.
      *
      * @param inputs gives the replica some of what waits in the inboxes
      */
     public long turn(Consumer<Replica> inputs) {
-        replica.setTime(platform.nowMicros(), platform.dateMillis());
+        tellTheTime();
         replica.setStoreFull(store.isFull());
         inputs.accept(replica);
         long dueMicros = replica.finishTurn();
