@@ -51,8 +51,9 @@ public final class Pacemaker {
      * measure of leaders no longer counts here. Liars could otherwise use one honest accuser to end every view early (P8).
      */
     public boolean leavesAtOnce(Partition partition) {
-        boolean isUnfit =
-                isLeftToItsTimer(partition) ? !peers.fitness.mayBeVoting(partition.leader()) : isLeaderOfNoUse(partition);
+        boolean isUnfit = isLeftToItsTimer(partition)
+                ? !peers.fitness.mayBeVoting(partition.leader())
+                : isLeaderOfNoUse(partition);
         return isUnfit && isAnyMemberFit();
     }
 

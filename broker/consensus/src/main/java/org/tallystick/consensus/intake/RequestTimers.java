@@ -164,7 +164,9 @@ public final class RequestTimers {
                     || queue.mayHaveLostToARival()
                     || !requests.isValidForEveryLeader(queue)) {
                 queues.remove();
-            } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp() || !peers.fitness.isQuorumVoting()) {
+            } else if (waited <= lateness.allowanceMicros(leader)
+                    || !peers.isCaughtUp()
+                    || !peers.fitness.isQuorumVoting()) {
                 // This age can only raise the allowance, which another member's app must not do with a bad signature.
                 boolean isSound = queue.first().isSigned() || queue.first().issuer() == env.self();
                 return Math.max(oldest, isSound ? waited : 0);
@@ -305,8 +307,8 @@ public final class RequestTimers {
                 || !isNotOwnDelay(partition, queue.since, period)) {
             return NONE;
         }
-        boolean mayHelp =
-                (peers.fitness.isQuorumVoting() || isLeaderUnfit) && (!isAboutToBeReplaced(leader) || waited >= 2 * period);
+        boolean mayHelp = (peers.fitness.isQuorumVoting() || isLeaderUnfit)
+                && (!isAboutToBeReplaced(leader) || waited >= 2 * period);
         if (mayHelp || isLongOverdue) {
             if (env.since(queue.resentAt) >= period) {
                 requests.resendToLeader(queue);
