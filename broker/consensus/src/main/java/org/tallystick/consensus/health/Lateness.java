@@ -13,7 +13,7 @@ import org.tallystick.ledger.proof.Leaf;
 /**
  * The one measure of a leader: how long it has owed this replica a slice's certificate, against the others.
  * Lateness beyond the allowance adds up to a debt, so a leader that stops is accused in a moment, and one that always drags a little
- * soon after. An accusation alone deposes nobody: see {@link Peers#isShunned}. Progress does not rest on any of this (P8).
+ * soon after. An accusation alone deposes nobody: see {@link LeaderFitness#isShunned}. Progress does not rest on any of this (P8).
  */
 public final class Lateness {
     /** What a leader owes once it has stood still for {@link Timings#LEADER_STALL_MICROS} beyond its allowance. In µs × µs. */
