@@ -74,6 +74,8 @@ public final class SimulatedStorage {
     private boolean needsWitness;
     private @Nullable SimulatedBucket bucket;
     private boolean hasLostADisk;
+    /** The object store still has the rot in all that a restored backup does not rely on. */
+    private boolean isBucketPartlyMended;
 
     SimulatedStorage(GroupContext context, Seat seat, String name) {
         this.context = context;
@@ -128,6 +130,10 @@ public final class SimulatedStorage {
         for (JournalRecord record : records) {
             if (record instanceof JournalRecord.Amnesia(boolean isPresent)) {
                 onAmnesia(isPresent);
+            } else if (record instanceof JournalRecord.Resumed && isBucketPartlyMended && bucket != null) {
+                // It now relies on the later objects too, and no recovery here reads what has rotted.
+                bucket.mend();
+                isBucketPartlyMended = false;
             }
         }
     }
@@ -307,6 +313,7 @@ public final class SimulatedStorage {
     public void loseAllSince(Backup backup) {
         force(backup, Accident.ROLLED_BACK_DISK);
         backup.mendBucket.run();
+        isBucketPartlyMended = isRotten;
     }
 
     private void force(Backup backup, Accident accident) {
