@@ -14,6 +14,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Standing;
 
@@ -466,6 +467,35 @@ class LeaderHealthTest {
         trade(5 * SECOND);
 
         assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
+    void nodesThatHaveSteppedDownStillMakeUpAQuorum() {
+        loseOneAndHaveTwoStepDown();
+        long certifiedBefore = home.replica.status().certifiedBatches();
+
+        trade(200 * MILLISECOND);
+
+        assertThat(home.replica.status().certifiedBatches()).isGreaterThan(certifiedBefore);
+        assertThat(group.hosts.subList(4, 6))
+                .allMatch(host -> host.replica.status().standing() == Standing.CATCHING_UP);
+    }
+
+    @Test
+    @KnownBug("NEW-STATUS-1")
+    void andOperatorsAreToldThatTheyVote() {
+        loseOneAndHaveTwoStepDown();
+
+        assertThat(home.replica.status().voters()).isEqualTo(5);
+    }
+
+    private void loseOneAndHaveTwoStepDown() {
+        group.hosts.get(6).reaches = (_, _) -> false;
+        List<MemoryGroup.Host> away = group.hosts.subList(4, 6);
+        away.forEach(host -> host.replica.setStoreFull(true));
+        pass(SECOND);
+        away.forEach(host -> host.replica.setStoreFull(false));
+        pass(300 * MILLISECOND);
     }
 
     @Test
