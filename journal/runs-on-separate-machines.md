@@ -1,6 +1,6 @@
 # Every run on separate machines
 
-This page keeps every run in which each node had a machine of its own. [performance.md](../docs/performance.md) has the current results in short.
+This page keeps the runs from before waves in which each node had a machine of its own, and [another](waves-on-separate-machines.md) the later ones. [performance.md](../docs/performance.md) has the current results in short.
 
 **Seven members with 32 cores each carry the full peak: 250,000 messages a second, 6,000 partitions and all 17,200 clients, with a p99 of
 54 to 69 ms.** The target of 50 ms is missed. The checker judged every run below, and found no broken promise.

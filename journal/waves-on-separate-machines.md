@@ -9,7 +9,7 @@
 
 The first run of the 154 nodes raised a fourth. Its change of keys cost 16 s, because all publishers renewed the proofs of their topics at once. What is left once they spread that over a minute?
 
-The checker judged every run on separate machines, and found no broken promise.
+**The answers.** The checker judged every run on separate machines, and found no broken promise. The new code was mostly quicker than the old on the same machines, but every target for delay was missed, on hosts that were far busier than before. The runs took 350 core-hours.
 
 ## The machines
 
@@ -103,8 +103,49 @@ That is one run each, and the second also had half an hour's other changes. What
 
 `tally status` took 4 to 11 s, and printed 7 lines for the members and up to 20 for unwell nodes. During the freeze it showed that member with 22 of 22 not answering, listed first the groups that had a second node out, and had a test message acknowledged in every group.
 
-Once it was wrong. It called a group halted in which two more nodes had stepped down, while that group acknowledged publishes in every second. Such nodes say that they are catching up, but still vote. This is [a known issue](../docs/known-issues.md#new-status-1).
+Once it was wrong. It called a group halted in which two more nodes had stepped down, while that group acknowledged publishes in every second. Such nodes say that they are catching up, but still vote. This is [a known issue](bugs/bug-new-status-1.md).
 
 ### Rehearsals
 
 Two rehearsals on one machine had 14 nodes, and 100 and 50 messages a second. In the first the checker refused all 4,880 receipts, because [it knew only one roster](judging-a-history.md). The second found nothing. Their slowest messages took 0.6 and 1.1 s.
+
+## The whole peak
+
+These are `peak.yaml` and `pause.yaml` as they ship, with all 17,200 clients. One group had not held 83,000 messages a second, so the main runs used the layout of [the earlier ones](runs-on-separate-machines.md): eight machines of 4 cores a member, and 21 of 8 cores for the clients.
+For three machines a member, the two sets changed places. The rows are in the order of the runs, and only the first `pause` was read back. Every report says that a thread of the generator waited for a core.
+
+| Workload | Commit | Machines a member | p50 | p99 | Slowest | Middle second's p99 | A node's µs a message | Failed publishes |
+|---|---|---|---|---|---|---|---|---|
+| `peak` | `ba544d2fa` | 8 of 4 cores | 54 ms | **190 ms** | 1.2 s | 136 ms | 45 | 0 |
+| `pause` | `ba544d2fa` | 8 of 4 | 60 ms | **451 ms** | 4.5 s | 196 ms | 41 | 0 |
+| `peak` | `fd4d0370` | 8 of 4 | 74 ms | 1.3 s | 21 s | 1.1 s | 53 | 0 |
+| `peak` | `ba544d2fa` | 3 of 8 | 909 ms | never | never | 42 s | 34 | 165,502 |
+| `peak` | `ba544d2fa` | 8 of 4 | 49 ms | **147 ms** | 1.1 s | 122 ms | 44 | 0 |
+| `peak` | `ba544d2fa` | 3 of 8, with two groups on each | 291 ms | 43 s | never | 27 s | 41 | 93,558 |
+| `pause` | `fd4d0370` | 8 of 4 | 114 ms | 2.9 s | 19 s | 772 ms | 48 | 0 |
+| `pause` | `ba544d2fa` | 8 of 4 | 67 ms | **3.9 s** | 17 s | 2.5 s | 41 | 0 |
+
+**Three machines of 8 cores a member do not hold the peak here.** A node used 2.4 cores and the tunnel 1.4, and the host took 0.9. The tunnel's busiest thread ran for 70 to 80% of the time, and a bare datagram's round trip rose to 21 ms, or 29 with two groups on each machine.
+So with all clients the tunnel is the first limit, and a second replica thread did not lift it.
+
+**Eight of 4 cores hold it, at three to four times the target of 50 ms.** Earlier code had 54 to 69 ms in this layout, when the hosts took 0.04 to 0.14 cores from a node. Now they took 0.2 to 0.3, and up to 2 from the worst, and `fd4d0370` was slower than the new code in every 10 s.
+Its tail of seconds came while two load machines had round trips of over 120 ms, so that is no fair comparison. In its best 10 s the middle second's p99 was 200 ms, and in the new code's 107.
+
+A node used 1.3 cores and the tunnel 1.0. It sent 87 MB/s, wrote 110, and held at most 2 GB. For a message, `replica` took 9.5 µs, `clients` 8.4, `votes` 5.8, `data-in` 5.7, `store` 4.5 and `disk` 4.3.
+Proposing, preparing, committing and certifying took 12.6, 9.5, 6.9 and 5.6 ms at the median, a sync 0.9, and a datagram's round trip 3.8. Seven trips and three syncs thus account for 16 ms of the 49.
+
+| `pause` | Calm p99 | Slowest with one frozen | At its return | With two frozen | At their return | Others' p99, before and at worst: one; two |
+|---|---|---|---|---|---|---|
+| `ba544d2fa` | 260 ms | 0.75 s | 4.5 s | 0.91 s | 3.4 s | 154 to 197; 92 to 317 ms |
+| `fd4d0370` | 471 ms | 6.5 s | 4.1 s | 19.1 s | 17.3 s | 272 to 1,130; 606 to 5,540 ms |
+| `ba544d2fa` | 7.6 s | 15.2 s | 1.5 s | 16.5 s | 15.2 s | 236 to 248; 126 to 3,100 ms |
+
+**The target of 300 ms is missed.** The failover itself cost 0.7 to 1.0 s in the three freezes in which it can be seen. Two other things cost far more.
+
+- **Subscribers fell behind while acknowledgements were prompt.** In the first run that was the busiest topic alone, from second 71 to 87, and no acknowledgement took over 1.2 s meanwhile. In the last it began before any fault and lasted until second 60, and no acknowledgement took over 2 s.
+  Both times one or two load machines had a round trip of 50 ms. That is the likely cause, but we did not trace those subscribers to them.
+- **A bare quorum goes at the pace of its slowest node.** In the last run, 12 s into the freeze of two, the host took 1.8 of the 4 cores of one of the five others in group 1. Its syncs took 21 ms, and that group's publishes waited up to 16 s. Such a group has three members in trouble, which is more than it is built for.
+
+## What is left
+
+Nobody has measured any of this on cores and a network of their own, and that would say more than further runs here. Two changes suggest themselves: votes that overtake proposals inside a node, and a catch-up that spares the node for which a bare quorum waits.
