@@ -128,7 +128,7 @@ For three machines a member, the two sets changed places. The rows are in the or
 **Three machines of 8 cores a member do not hold the peak here.** A node used 2.4 cores and the tunnel 1.4, and the host took 0.9. The tunnel's busiest thread ran for 70 to 80% of the time, and a bare datagram's round trip rose to 21 ms, or 29 with two groups on each machine.
 So with all clients the tunnel is the first limit, and a second replica thread did not lift it.
 
-**Eight of 4 cores hold it, at three to four times the target of 50 ms.** Earlier code had 54 to 69 ms in this layout, when the hosts took 0.04 to 0.14 cores from a node. Now they took 0.2 to 0.3, and up to 2 from the worst, and `fd4d0370` was slower than the new code in every 10 s.
+**Eight of 4 cores hold it, at three to four times the target of 50 ms.** Earlier code had 54 to 69 ms in this layout, when the hosts took 0.04 to 0.14 cores from a node. Now they took 0.2 to 0.3, and up to 2 from the worst, and `fd4d0370` had a p50 of 74 ms where the new code had 49 and 54.
 Its tail of seconds came while two load machines had round trips of over 120 ms, so that is no fair comparison. In its best 10 s the middle second's p99 was 200 ms, and in the new code's 107.
 
 A node used 1.3 cores and the tunnel 1.0. It sent 87 MB/s, wrote 110, and held at most 2 GB. For a message, `replica` took 9.5 µs, `clients` 8.4, `votes` 5.8, `data-in` 5.7, `store` 4.5 and `disk` 4.3.
