@@ -398,6 +398,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
 | [bug-ops-8](bug-ops-8.md) | OPS-8: `tally dev` wrote over an exchange's secret keys |
 | [bug-ops-9](bug-ops-9.md) | OPS-9: a node that booted before its name resolved stayed down |
+| [bug-new-status-1](bug-new-status-1.md) | NEW-STATUS-1: a group with nodes that had stepped down was called halted |
 | [bug-ops-10](bug-ops-10.md) | OPS-10: `/ready`, the metrics and the alerts counted members with full disks as voters |
 | [bug-ops-11](bug-ops-11.md) | OPS-11: `doctor` found no problem with a frozen node, or with another program on both ports |
 | [bug-ops-12](bug-ops-12.md) | OPS-12: `tally subscribe` printed raw escapes if its input was not a terminal |
