@@ -63,6 +63,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Amended by [stepping-down-sooner](stepping-down-sooner.md) |
 | [stepping-down-sooner](stepping-down-sooner.md) | A node with a deep backlog, or one that a quorum misses, sends its clients away within about half a second. | Holds |
+| [what-a-failure-costs](what-a-failure-costs.md) | Every target for failures, with its result, and the timeline and second design of each miss. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 
 ## Overload and shares
