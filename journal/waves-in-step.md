@@ -2,7 +2,7 @@
 
 **Problem.** With [waves](waves.md), `peak` at 50,000 messages a second has a median of 19 ms and a p99 of 37. Waiting for a wave explains only 4 ms of that difference. The aim is a p99 of 27.
 
-**Outcome.** A phase lock and an earlier start for relays halve the share of relays that miss their wave. The p99 fell by 1 to 3 ms, which is within the noise. Writing ahead shortens a wave by 0.6 ms. **The aim is still missed.**
+**Outcome.** A phase lock and an earlier start for relays halve the share of relays that miss their wave. The p99 fell by 1 to 3 ms, which is within the noise. Writing ahead takes 0.7 ms off the median. **The aim is still missed.**
 
 Unless stated, figures are from single runs on an idle machine of 32 cores, in memory. `peak` ran at 50,000 a second with a tenth of the clients and shared checks, and `firehose` at 100,000.
 All nodes changed their settings every 2 s, so the rows of one table saw the same machine, for 6 to 10 s each. A cell has a typical second's p50 and p99 in ms. Two settings that should be alike differed by up to 0.6 and 3.7 ms, so the share of late relays is the surer guide.
@@ -53,8 +53,7 @@ and the frame has no header until then. An archive pass or a new segment in betw
 In `firehose`, on a busy host, the PREPAREs' sync then took 0.7 ms and not 1.3, and a bundle was certified after 9.0 ms and not 9.6. **The clients saw no gain in that run:** 20.9 and 38.0 against 20.6 and 36.2, with 6% more CPU in its six seconds.
 Steps of 48 KiB were no better. This form has not been timed on a disk. `power-cuts.yaml` ran once with it, on a disk, and the checker found no violation in 291,834 messages.
 
-`89edb0f05` then ran `peak` for 50 s, in turn with a copy that does not write ahead. [The start cache](a-fast-start.md) had slowed the nodes of both, so **all six runs were overloaded, and the question is still open.**
-The mechanism stays, because the sync was shorter and the median lower in every pair. The runs should be repeated, and it should go if clients then gain nothing.
+`89edb0f05` then ran `peak` for 50 s, in turn with a copy that does not write ahead. [The start cache](a-fast-start.md) had slowed the nodes of both, so all six runs were overloaded, and decided nothing.
 
 | Three runs each | Without | Writing ahead |
 |---|---|---|
@@ -64,6 +63,14 @@ The mechanism stays, because the sync was shorter and the median lower in every 
 | The median sync in ms | 2.8, 2.5 and 3.0 | 1.1, 0.9 and 1.1 |
 | Messages for a CPU second | 2,152, 2,031 and 1,958 | 1,995, 2,062 and 2,026 |
 | Seconds that the cores waited for the host, where under 20 is calm | 269, 3 and 31 | 265, 2 and 8 |
+
+We then took it out, and three separate runs could not tell whether that was right: 23.3 and 44.8 with it, against 24.1 and 47.9 without, and 32.1 and 67.6 on a busier host.
+So one calm run of `peak` switched it every 3 s on all nodes. **It gains 0.7 ms of the median for 1% more CPU, and stays.** The cells have the median second, and the quartiles in brackets.
+
+| | Seconds | p50 | p99 | A node's µs a message | Of that, the disk thread |
+|---|---|---|---|---|---|
+| Without | 20 | 19.5 (19.1 to 19.7) | 34.6 (31.1 to 36.3) | 38.9 (38.4 to 39.7) | 3.2 |
+| Writing ahead | 22 | 18.8 (18.4 to 19.0) | 32.8 (30.7 to 33.5) | 39.3 (38.4 to 39.9) | 3.4 |
 
 ## Other things that were tried
 
