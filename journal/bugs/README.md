@@ -44,6 +44,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-16](bug-new-core-16.md) | NEW-CORE-16: after a lost trim, nodes disagreed about every checkpoint |
 | [bug-new-core-17](bug-new-core-17.md) | NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open for large losses) |
 | [bug-new-core-100](bug-new-core-100.md) | NEW-CORE-100: after a lost revocation, a thief's distant expiry barred another app's default publishers for good |
+| [bug-new-core-101](bug-new-core-101.md) | NEW-CORE-101: a lying leader and a leap of the clocks cut a brief retention short |
 | [bug-new-core-18](bug-new-core-18.md) | NEW-CORE-18: a head that a liar never supplied made the plan drop an honest member's lock |
 | [bug-new-core-19](bug-new-core-19.md) | NEW-CORE-19: a plan hid a loss that a receipt proved |
 | [bug-new-core-20](bug-new-core-20.md) | NEW-CORE-20: a lost branch of the governance log passed for one that has the roster's last change |
@@ -397,6 +398,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
 | [bug-ops-8](bug-ops-8.md) | OPS-8: `tally dev` wrote over an exchange's secret keys |
 | [bug-ops-9](bug-ops-9.md) | OPS-9: a node that booted before its name resolved stayed down |
+| [bug-new-status-1](bug-new-status-1.md) | NEW-STATUS-1: a group with nodes that had stepped down was called halted |
 | [bug-ops-10](bug-ops-10.md) | OPS-10: `/ready`, the metrics and the alerts counted members with full disks as voters |
 | [bug-ops-11](bug-ops-11.md) | OPS-11: `doctor` found no problem with a frozen node, or with another program on both ports |
 | [bug-ops-12](bug-ops-12.md) | OPS-12: `tally subscribe` printed raw escapes if its input was not a terminal |

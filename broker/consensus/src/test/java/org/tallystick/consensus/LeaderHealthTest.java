@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Standing;
 
@@ -289,6 +291,19 @@ class LeaderHealthTest {
     }
 
     @Test
+    void soDoesOneThatHasMissedAWholeViewChange() {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != 0 || message instanceof Heartbeat);
+        leader.lie(new Statement.AskView(partition, MEMBERS, false));
+        pass(SECOND);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+
+        assertThat(home.replica.viewOf(partition)).isEqualTo(MEMBERS);
+        assertThat(timeToPublishIn(partition)).isLessThan(50 * MILLISECOND);
+    }
+
+    @Test
     void aColdNodeThatStallsJustAfterAPowerCutIsNotAccused() {
         IntStream.range(0, MEMBERS).forEach(member -> group.restartInView(member, PARTITIONS, 0, null));
         group.runUntil(() ->
@@ -299,6 +314,18 @@ class LeaderHealthTest {
         pass(2 * SECOND);
 
         assertThat(accused[0]).isZero();
+    }
+
+    @Test
+    void aRestartedNodeBeginsWithALongPeriodWhichThenShrinks() {
+        group.restartInView(HOME, PARTITIONS, 0, null);
+        Replica restarted = group.hosts.get(HOME).replica;
+        group.runUntil(() -> restarted.status().standing() == Standing.CURRENT);
+        long least = Tuning.DEFAULT.minPatienceMicros();
+
+        assertThat(restarted.gauges().leaderGauges().periodMicros()).isGreaterThan(3 * least);
+        group.runFor(30 * SECOND);
+        assertThat(restarted.gauges().leaderGauges().periodMicros()).isEqualTo(least);
     }
 
     @Test
@@ -458,14 +485,48 @@ class LeaderHealthTest {
 
     @Test
     void aNodeThatHasSteppedDownStaysAwayWhileItIsBehind() {
-        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || message instanceof Heartbeat);
-        leader.replica.setStoreFull(true);
-        trade(1_500 * MILLISECOND);
-        leader.replica.setStoreFull(false);
+        stepDownAndFallBehind();
 
         trade(5 * SECOND);
 
         assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
+    void itAlsoStaysAwayIfNothingMoreIsLogged() {
+        stepDownAndFallBehind();
+        pass(5 * SECOND);
+
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
+    void nodesThatHaveSteppedDownStillMakeUpAQuorum() {
+        loseOneAndHaveTwoStepDown();
+        long certifiedBefore = home.replica.status().certifiedBatches();
+
+        trade(200 * MILLISECOND);
+
+        assertThat(home.replica.status().certifiedBatches()).isGreaterThan(certifiedBefore);
+        assertThat(group.hosts.subList(4, 6))
+                .allMatch(host -> host.replica.status().standing() == Standing.CATCHING_UP);
+    }
+
+    @Test
+    @KnownBug("NEW-STATUS-1")
+    void andOperatorsAreToldThatTheyVote() {
+        loseOneAndHaveTwoStepDown();
+
+        assertThat(home.replica.status().voters()).isEqualTo(5);
+    }
+
+    private void loseOneAndHaveTwoStepDown() {
+        group.hosts.get(6).reaches = (_, _) -> false;
+        List<MemoryGroup.Host> away = group.hosts.subList(4, 6);
+        away.forEach(host -> host.replica.setStoreFull(true));
+        pass(SECOND);
+        away.forEach(host -> host.replica.setStoreFull(false));
+        pass(300 * MILLISECOND);
     }
 
     @Test
@@ -565,6 +626,13 @@ class LeaderHealthTest {
         }
 
         assertThat(returns.getLast()).isGreaterThan(returns.getFirst() * 3 / 2);
+    }
+
+    private void stepDownAndFallBehind() {
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || message instanceof Heartbeat);
+        leader.replica.setStoreFull(true);
+        trade(1_500 * MILLISECOND);
+        leader.replica.setStoreFull(false);
     }
 
     private void loseEverythingInAFreeze(long nextSequence) {
