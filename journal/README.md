@@ -188,6 +188,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records | State |
 |---|---|---|
+| [the-hot-path-against-its-targets](the-hot-path-against-its-targets.md) | Every target of the rebuilt hot path, and for each miss its profile, its roofline and the designs that were tried. | Holds |
 | [old-controls-and-new](old-controls-and-new.md) | What real machines said of the rebuilt controls. Most targets are still missed there. | Holds |
 | [runs-on-one-machine](runs-on-one-machine.md) | Every run of the targets on one machine, and why most miss. | Holds |
 | [runs-on-separate-machines](runs-on-separate-machines.md) | The runs with a machine for each node, before waves. | Holds |
