@@ -32,5 +32,8 @@ Three designs were weighed against that table, and none was built. The share wou
 | ChaCha20, which has no set-up, with the salt checked again as its tag | 13% | Each reader would hash the whole text, which costs about what AES-GCM does. |
 | ChaCha20 with no tag, since the certificate covers the record | Under 9% | A quorum could flip the bits of an amount. |
 
+**Garbage.** At 50,000 a second on an idle machine, one run of ba544d2fa allocated 63 KB for an encrypted message, against 30 for a plain one. An allocation profile at 4,000 a second found 21 KB in encryption's own code, for one sealing and four openings.
+The opened texts were 5.7 KB, the JDK's set-up of AES-GCM for each opening 5.1, and views of buffers, encoded origins and the sealed text about 1.2 each. So no one place could spare more than a tenth of the whole, and nothing was changed. The other 12 KB were not traced.
+
 **Found on the way.** If an application had already used the native provider's shared instance, that lacked the Ed25519 key factory, and the library silently fell back to portable signatures: 203 µs for a check, and 32 µs in place of 9 to sign.
 The library now makes an instance of its own.

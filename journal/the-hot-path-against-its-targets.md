@@ -27,7 +27,7 @@ A † marks a run of earlier code. The *skeleton* is a program of seven processe
 
 ## The peak at 50,000 a second
 
-`tools/profile` divided one run like this. It had the last changes for speed, and took 44 µs in a node and 140 in the clients.
+`tools/profile` divided one run like this. It lacked only [the last small savings](what-the-compilers-cost.md#small-changes), and took 44 µs in a node and 140 in the clients.
 
 | µs a message | A node | The skeleton | The clients |
 |---|---|---|---|
@@ -46,7 +46,7 @@ The skeleton's column is for 750 messages a sync. With 250, which is nearer to o
 No class has over 2.5% of a node, and most samples fall on the first read of an object. **The clients are at 1.7 times** their estimated floor, and as flat.
 
 **The p99 is twice its roofline,** which is [that of waves of 8 ms](waves-in-step.md#where-a-waves-time-goes) with unlimited cores. *Wrong guess:* that collections make up the difference. In one run, the five seconds in which no process paused had a p99 of 29.6,
-and the 26 with four pauses or more had 35.6. The rest is mostly waiting for a core, since seven nodes and all clients work in the same millisecond.
+and the 26 with four pauses or more had 35.6. The rest is probably waiting for a core, since seven nodes and all clients work in the same millisecond.
 
 | Other designs | Result |
 |---|---|
@@ -62,7 +62,7 @@ In steps of 10 s, the p99 of each 5 s was 48 and 38 at 50,000, 55 and 67 at 60,0
 `clients` had 9.1 µs, `replica` 8.7, `data-in` 6.1, `votes` 3.9, `disk` 3.0 and `store` 2.6. At those costs 32 cores are full at 78,000, so the machine is the limit and no thread is. **We are at a third of the roofline.**
 
 The second design had waves of 12 ms and the JVM's usual limits on traps. A node then took 31 µs. A typical second had 25 and 40 at 50,000, 29 and 48 at 64,000, 40 and 71 at 79,000, and 64 and 122 at 94,000.
-So it holds about a quarter more, adds 5 ms to the median below that, and slows the first failover. Both settings are open to an operator, and neither is the default.
+By that kinder measure it holds a quarter more, adds 5 ms to the median below that, and slows the first failover. Both settings are open to an operator, and neither is the default.
 
 ## On disk
 
@@ -123,7 +123,7 @@ Waves of 4 ms without holds gave 140. [Delivery on COMMITs](delivering-on-commit
 | What was asked | What there is |
 |---|---|
 | Waves between separate clocks, at a distance and with dead or lying leaders, and no wait for a lone message | [Built](waves.md), with `WavesTest`, and run on separate machines |
-| Few threads and hand-offs | In part. One thread sends and receives votes, but a round still crosses three. Both ways to have two lost. |
+| Few threads and hand-offs | In part. One thread sends and receives votes, but a round still crosses three. Two ways to have fewer were tried, and dropped. |
 | A bundle stays bytes, with one journal record and votes as bit sets | In part. [A slice stays bytes](flat-batches.md). [The journal](a-bundle-in-the-journal.md) has a record for each bundle and phase, with bit sets, but packs the batches anew. |
 | A partition's state is flat, and visited twice | In part. [COMMIT and ATTEST read three objects](a-bundle-at-a-time.md), and partitions are still objects. |
 | The store is no second replica | **Not done.** It takes short notes, but [adds up summaries and rows itself](a-bundle-in-the-journal.md#not-built). |
