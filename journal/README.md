@@ -251,6 +251,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [reading-cold-history](reading-cold-history.md) | A second reader of cold history, and eight bugs in recoveries from backups |
 | [the-fourteenth-reading-of-the-core](the-fourteenth-reading-of-the-core.md) | The fourteenth reading of the safety core: cold history, writing ahead, unchecked COMMITs and growth |
 | [the-fifteenth-reading-of-the-core](the-fifteenth-reading-of-the-core.md) | The fifteenth reading of the safety core: trim points from peers, and windows for checkpoints |
+| [the-last-sweeps](the-last-sweeps.md) | The last sweeps of mixed seeds, and the planted bugs that had come to get through |
 | [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |
 | [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |
 | [the-sixth-promise-check](the-sixth-promise-check.md) | The sixth promise check |

@@ -1,0 +1,12 @@
+# NEW-PROGRESS-22: a follower without room accuses an honest leader
+
+It is open. Mixed seed 23001290 broke `LIARS_CANNOT_HARM_A_STANDING` on the product of 489570aa3.
+
+**What happened.** That seed allows each leader 1,502 uncertified bytes, where the real limit is 64 MiB. An honest leader finished an inherited batch, and at once proposed the slices that had waited for the view.
+Two honest followers had no room for that batch, and with two liars it got no quorum. Half a second later one of them accused the leader. With the liars' accusations that made three, so the leader was shunned there.
+
+**Cause.** `RequestTimers.isStuck` excuses a slice that has been proposed, but looks only at the batches that the follower backs. It also excuses one in a partition that is not moving, but the inherited batch had just been certified.
+
+**A fix that was not tried** is to count a slice as proposed if an open slot of the present leader holds it and only the follower's own limit keeps it back. A lying leader can fill that limit itself, so it would then be left to the partition's timer.
+
+**Test.** `FollowerWithoutRoomTest` replays the seed.
