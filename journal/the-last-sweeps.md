@@ -15,10 +15,10 @@ Every run had fresh seeds, and each but the last two was ended when newer code w
 | The same | 20700000 | 200+ | None |
 | ba544d2fa | 21000000 | 1,300+ | 21001046 |
 | f2fe55f41 | 22000000 | 700+ | None |
-| The product and simulator of 489570aa3, but for one comment | 23000000 | COUNTA | 23001290 |
-| The same | 24000000 | COUNTB | 24001139 |
+| The product and simulator of 489570aa3, but for one comment | 23000000 | 2,700+ | 23001290 |
+| The same | 24000000 | 3,300+ | 24001139, 24003010 |
 
-Two failures were the product's, and four the simulator's. One is open. Each of the other five seeds passed on its own commit with the fix alone. Another model checked the changes to the simulator.
+Three failures were the product's, and four the simulator's. Two show one bug that is open. Each of the other five seeds passed on its own commit with the fix alone. Another model checked the changes to the simulator.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -26,7 +26,7 @@ Two failures were the product's, and four the simulator's. One is open. Each of 
 | 20400054 | A restored node let go of a batch whose lock the first of three recoveries had given up. `LOCKED_BATCHES_ARE_KEPT` compared the lock only with the last recovery's base. | `SyncedState` compares it with each base on the way. |
 | 20600416 | A simulated liar hides recoveries from its own node. After two, that node rightly refused its segments from in between, which counted as damage. | `NodeAudit` excuses only such a liar's node. To tell it of recoveries would have ended its votes in the old views, and so tested less. |
 | 21001046 | Of four members one had a twin, and another lost its disk again just after it had enacted a recovery. Only two remembered their votes, so P8 owed nothing, but the simulator demanded progress. | Any wiped disk of a member that has ever signed counts as having lost votes. That had held only for strayed nodes. |
-| 23001290 | [A follower without room accused an honest leader.](bugs/bug-new-progress-22.md) | None yet. |
+| 23001290, 24003010 | [An honest leader was accused when a follower had no room.](bugs/bug-new-progress-22.md) | None yet. |
 | 24001139 | Before a recovery the simulator mends what a restored backup needs of a rotten object store. This node then resumed from the later objects, one of which was really lost, and `supply` rightly said so. | The rest is mended once such a node resumes. The last two runs did not have this fix. |
 
 ## Planted bugs

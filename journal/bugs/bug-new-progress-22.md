@@ -1,4 +1,4 @@
-# NEW-PROGRESS-22: a follower without room accuses an honest leader
+# NEW-PROGRESS-22: an honest leader is accused when a follower has no room
 
 It is open. Mixed seed 23001290 broke `LIARS_CANNOT_HARM_A_STANDING` on the product of 489570aa3.
 
@@ -9,4 +9,7 @@ Two honest followers had no room for that batch, and with two liars it got no qu
 
 **A fix that was not tried** is to count a slice as proposed if an open slot of the present leader holds it and only the follower's own limit keeps it back. A lying leader can fill that limit itself, so it would then be left to the partition's timer.
 
-**Test.** `FollowerWithoutRoomTest` replays the seed.
+**A second way.** Seed 24003010 has four members and allows 1,211 bytes. One honest follower already held 1,504 for the leader, and the liar did not vote. The stuck batch filled the leader's whole window,
+so slices waited in eight or more of its partitions, and the other follower accused it. The fix above would not help there.
+
+**Test.** `FollowerWithoutRoomTest` replays the first seed.

@@ -24,7 +24,7 @@ The limit grew with the nodes, but not with a run's length. Two mixed seeds reac
 | Seed | Nodes | Reached at | What its trace shows |
 |---|---|---|---|
 | 8810033, on fad5a300a | 30 | 216 s, and 208 s with unchecked COMMITs | A steady 10,000 to 14,000 lines a second. It passed with a limit ten times as high. |
-| 9300039, on 1c19f6bcf | 14 | 359 s | A steady 4,200 to 5,500 lines a second after the storm. Progress had resumed at 158 s. |
+| 9300039, on 1c19f6bcf | 14 | 359 s | A steady 4,200 to 5,500 lines a second after the storm. Progress had resumed at 158 s. It passes there with the second fix. |
 
 The guess about the second was wrong: `CheckpointSchedule` does not ask for a trim proof without end, and the seed has no recovery for it to ask after.
 Two eager liars kept publishing and lying while the run waited for one topic after another to expire, which takes 110 s longer with clocks apart.
