@@ -111,7 +111,8 @@ def rekey(rig: Rig, rate: int = 160, rounds: int = 4, lying: int = 1) -> Verdict
     apps = (("front", 1), ("keeper", 3))
     for app, m in apps:
         rig.issue(app, m)
-    kafka(rig, patient=False, app="front")  # The guide lets an idempotent producer's batches fail across new keys.
+    # The guide lets an idempotent producer's batches fail across new keys.
+    kafka(rig, patient=False, app="front", rekeyed=1)
     rig.client("cells.0", "cells", who=7500, topic="long0", wide=1, app="keeper")
 
     def revoke() -> None:

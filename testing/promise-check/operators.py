@@ -18,11 +18,19 @@ def light(rig: Rig, rate: int) -> None:
     await_acks(rig, 17)
 
 
-def kafka(rig: Rig, patient: bool, app: str = "app1") -> None:
+def kafka(rig: Rig, patient: bool, app: str = "app1", **options: Any) -> None:
     rig.gateway(app)
     publisher = f"{rig.names[1]}/{app}"
     rig.client(
-        "kafka", "kafka", "KafkaClient", who=3000, topics="kafka", rate="side", publisher=publisher, patient=+patient
+        "kafka",
+        "kafka",
+        "KafkaClient",
+        who=3000,
+        topics="kafka",
+        rate="side",
+        publisher=publisher,
+        patient=+patient,
+        **options,
     )
     await_acks(rig, 4)
 
