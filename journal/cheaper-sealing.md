@@ -35,5 +35,9 @@ Three designs were weighed against that table, and none was built. The share wou
 **Garbage.** At 50,000 a second on an idle machine, one run of ba544d2fa allocated 63 KB for an encrypted message, against 30 for a plain one. An allocation profile at 4,000 a second found 21 KB in encryption's own code, for one sealing and four openings.
 The opened texts were 5.7 KB, the JDK's set-up of AES-GCM for each opening 5.1, and views of buffers, encoded origins and the sealed text about 1.2 each. So no one place could spare more than a tenth of the whole, and nothing was changed. The other 12 KB were not traced.
 
+On an idle machine of 32 cores, with all 17,200 clients at 50,000 a second, one run was far worse than that profile. The clients took 186 µs a message against 135, and the p99 was 179 ms against 34. A node took 45.5 µs against 44.3.
+Sealing accounts for about 21 of those 51 µs. **The rest is not explained.** One lead, from reading alone: a client drops the governance log after its first replay, and a publisher of an encrypted topic replays it again within seconds of any later batch there.
+In that run each replay holds 400 grants. To test it, profile the clients in such a run, and look for `GovernanceReader`.
+
 **Found on the way.** If an application had already used the native provider's shared instance, that lacked the Ed25519 key factory, and the library silently fell back to portable signatures: 203 µs for a check, and 32 µs in place of 9 to sign.
 The library now makes an instance of its own.

@@ -5,6 +5,77 @@ Whoever did that wrote none of the product's code, but for the three small [fixe
 
 Every run is listed. The wait is the longest for an acknowledgement while progress was promised.
 
+## After the last changes
+
+All 37 scenarios ran, four at a time on 16 cores. **None lost, doubled, altered or reordered an acknowledged message, but for those that `loss` gives up on purpose.**
+A fix of trimming came in meanwhile, as 489570aa. These ran only before it: `combined`, `network`, `outages`, `overload`, `rolling`, `starve`, `wander`, `waves`.
+
+The limits for a wait were 60 and 180 s. Those of `prompt=1`, 10 and 30 s, need 32 idle cores, and no run had them. On these shared cores 29 of the 48 timed runs waited longer than that.
+
+| Commit | Scenario | Seed | Acknowledged | Wait | Verdict |
+|---|---|---|---|---|---|
+| ba544d2f | `liars` | 91004 | 196,271 | 36 s | Held |
+| ba544d2f | `overload` | 91001 | 1,013,461 | 142 s | Held |
+| ba544d2f | `starve` | 91002 | 107,789 | 9 s | Held |
+| ba544d2f | `wander members=4` | 91020 | 159,597 | 27 s | Held |
+| ba544d2f | `disks` | 91005 | 266,293 | 31 s | Held |
+| ba544d2f | `combined members=4` | 91019 | 462,209 | 27 s | Held |
+| ba544d2f | `outages` | 91003 | 461,901 | 127 s | Held |
+| ba544d2f | `governs` | 91006 | 104,367 | 24 s | Held |
+| ba544d2f | `waves members=4` | 91021 | 439,073 | 22 s | Held |
+| ba544d2f | `network` | 91007 | 184,365 | 4 s | Held |
+| ba544d2f | `rolling members=4` | 91022 | 84,830 | 25 s | Held |
+| ba544d2f | `crashes` | 91008 | 160,771 | 19 s | Held |
+| ba544d2f | `cold members=4` | 91023 | 168,561 | 13 s | Held |
+| ba544d2f | `recovery` | 91009 | 110,097 | 12 s | Held |
+| ba544d2f | `cluster members=4` | 91024 | 66,396 | 12 s | Held |
+| ba544d2f | `expiry` | 91010 | 63,292 | 26 s | Held |
+| ba544d2f | `hiccups` | 91011 | 144,264 | 6 s | Held |
+| ba544d2f | `sealed members=4` | 91025 | 73,529 | 12 s | Held |
+| ba544d2f | `full` | 91014 | 51,310 | 4 s | Held |
+| ba544d2f | `blackout` | 91012 | 27,542 |  | Held |
+| ba544d2f | `selftest` | 91015 | 14,039 | 4 s | Held, and named all 20 planted errors |
+| ba544d2f | `renumber` | 91016 |  |  | Held |
+| ba544d2f | `sharing members=4` | 91026 | 91,803 | 12 s | Held |
+| ba544d2f | `brief` | 91018 | 735 |  | Held |
+| ba544d2f | `growth members=4` | 91027 | 62,862 | 10 s | Held |
+| ba544d2f | `rekey members=4` | 91028 | 28,718 | 5 s | **Failed:** `LIVENESS_STUCK=1` |
+| 489570aa | `clocks` | 91013 | 43,033 | 15 s | Held |
+| 489570aa | `jump members=4` | 91034 | 9,318 | 10 s | Held |
+| 489570aa | `upgrade members=4` | 91029 | 30,807 | 11 s | Held |
+| 489570aa | `dates` | 91017 | 3,902 |  | **Failed:** `P8_NOT_RESUMED(jobs:long)=1` |
+| 489570aa | `gateways members=4` | 91031 | 8,185 | 2 s | Held |
+| 489570aa | `rules members=4` | 91030 | 9,239 | 8 s | Held |
+| 489570aa | `loss members=4` | 91033 | 7,763 | 6 s | Held |
+| 489570aa | `expiry` | 92001 | 62,143 | 22 s | Held |
+| 489570aa | `bulk members=4` | 91032 | 5,143 | 2 s | Held |
+| 489570aa | `files members=4` | 91035 | 4,729 | 10 s | Held |
+| 489570aa | `library members=4` | 91036 | 3,077 | 9 s | Held |
+| 489570aa | `disks` | 92002 | 236,020 | 24 s | Held |
+| 489570aa | `backlog members=4` | 91037 | 13,354 | 6 s | Held |
+| 489570aa | `crashes` | 92003 | 151,954 | 12 s | Held |
+| 489570aa | `rekey members=4` | 91028 | 32,555 | 8 s | Held |
+| 489570aa | `liars` | 92004 | 213,180 | 20 s | Held |
+| 489570aa | `recovery` | 92005 | 117,310 | 19 s | Held |
+| 489570aa | `cold members=4` | 92101 | 213,547 | 16 s | Held |
+| 489570aa | `sealed members=4` | 92102 | 72,649 | 15 s | Held |
+| 489570aa | `full` | 92006 | 51,902 | 6 s | Held |
+| 489570aa | `blackout` | 92007 | 25,663 |  | Held |
+| 489570aa | `cluster members=4` | 92103 | 70,560 | 15 s | Held |
+| 489570aa | `hiccups` | 92009 | 166,160 | 7 s | Held |
+| 489570aa | `sharing members=4` | 92104 | 99,350 | 21 s | Held |
+| 489570aa | `governs` | 92008 | 126,048 | 36 s | Held |
+| 489570aa | `selftest` | 92010 | 14,188 | 4 s | Held, and named all 20 planted errors |
+| 489570aa | `brief` | 92011 | 705 |  | Held |
+| 489570aa | `renumber` | 92012 |  |  | Held |
+| 489570aa | `growth members=4` | 92105 | 60,358 | 6 s | Held |
+
+**`dates`** is the known issue [CHK-5](bugs/bug-chk-5.md): all 348 messages of jobs that date their own IDs failed in a partition that was dated ahead.
+
+**`rekey`** lacked a step of the guide. Its Kafka consumer committed three of its four partitions under the new key, and was then refused the fourth offset, which the revoked key had committed. gateway.md says so, and has an operator confirm the offsets.
+The story now does that, and someone else has read the change. The second run with seed 91028 did not meet the refusal, so it says nothing about that step. A further trial of one round, with seed 92200, made the consumer join again during the revocation.
+It was refused, confirmed its offsets, and held.
+
 ## Before the last changes
 
 Two runs shared eight cores, where the harness's limits are meant for one. No run lost, doubled, altered or reordered an acknowledged message, but for those that `loss` gives up on purpose.
