@@ -410,7 +410,7 @@ With the data in memory, `7179d021` is no faster than `fd4d0370`. They ran in tu
 | p99 in ms | 3,750†, 62 and 65 | 76†, 98† and 64 |
 | A node's CPU for a message, in µs | 54†, 56 and 56 | 56†, 54† and 57 |
 
-`9ccd9f35` has waves, flat batches, the store's new layout and one frame for a wave. Its runs are in [performance.md](../docs/performance.md#on-one-machine).
+`9ccd9f35` has waves, flat batches, the store's new layout and one frame for a wave. Its runs are in [earlier-figures](earlier-figures.md#on-one-machine).
 Of a node's 41 µs, the clients' thread took 9.2, the replica's 8.1, incoming data 6.1, votes 6.1, the disk 3.2, the store 2.2, outgoing data 2.1, clients' reads 1.3 and views 1.1.
 A node allocated 5.9 KB for a message, and the clients 31 KB. The stages took 0.3 ms to take in, 7.3 to propose, 3.5 to prepare, 1.3 to commit, 1.3 to certify and 0.9 to acknowledge.
 
@@ -428,4 +428,4 @@ A node allocated 5.9 KB for a message, and the clients 31 KB. The stages took 0.
 | Seconds that the cores waited for the host, where under 20 is calm | 253, 368 and 68 | 242, 20 and 132 |
 
 The host spoiled five of the six runs, so they replace no figure. The newer code had less delay in every pair, but its one calm run is worse than the 37 ms and 41 µs of `9ccd9f35` on another virtual machine.
-We do not know whether the machine or the code makes that difference. Running those two commits in turn would tell.
+[Later runs in turn](the-final-runs.md#the-machines) showed that the machine makes that difference.

@@ -21,7 +21,7 @@ A † marks a run of earlier code. The *skeleton* is a program of seven processe
 | `firehose` at 100,000, against Kafka: p50; CPU | 1.2; 0.68 | 0.5; 0.35 | 1.09; 0.49 | 0.55; 0.33 | missed |
 | `firehose` on 20 cores: the highest rate with a p99 of 100 | 75,000 | 200,000 | 125,000 | 180,000 | missed |
 | Small messages beside large ones: p99 over the calm one | 7 | 2 | 1.45 † | | **met** |
-| `peak-wan`: p99 over the floor | | 1.15 | 1.17 † | 1 | missed |
+| `peak-wan`: p99 over the floor | | 1.15 | 1.17 †, and 1.30 in [the final run](the-final-runs.md#the-other-shapes) | 1 | missed |
 | One group on machines of 8 cores | 25,000 at 105 | 100,000 at 60 | 25,000 at 78, and 50,000 at 106 † | 150,000 | missed |
 | The whole peak: machines a member, and p99 | 8 to 10 | 3, at 60 | 8, at 147 and 190 | 2 | missed |
 

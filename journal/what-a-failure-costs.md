@@ -12,7 +12,7 @@ They are harder in one, since the first fault comes after only 26 s of warming u
 
 | Target | Result | Verdict |
 |---|---|---|
-| No message over 300 ms with one or two frozen | 479 ms with one, and 264 at its return. 498 with two, and 565 at theirs. This is the first of the five runs. With a tenth of the clients, earlier commits had 235 to 373 ms with one, and 260 to 639 with two | **Missed** |
+| No message over 300 ms with one or two frozen | 479 ms with one, and 264 at its return. 498 with two, and 565 at theirs. This is the first of [five runs](the-final-runs.md#frozen-members). The worst figures, at `489570aa3` on a busy host, were 2,392 ms with one and 1,753 with two, the returns included. With a tenth of the clients, earlier commits had 235 to 373 ms with one, and 260 to 639 with two | **Missed** |
 | The same in `hiccups` | 116 to 187 ms, at an earlier commit and 5,000 a second | Not measured at this size |
 | None over 1 s at 90% of what five hold | | Not measured |
 | Healthy traffic's p99 within 1.25 times | 57 ms before. 63 with one frozen and 98 after its return, 132 with two and 141 after theirs | **Missed**, but for the freeze of one |
