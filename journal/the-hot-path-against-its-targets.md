@@ -5,7 +5,7 @@ For each miss it gives the profile, the distance from the roofline, and the othe
 
 **Outcome. A core carries 1.3 times the messages, at two thirds of the delay. Of eleven targets, one is met.** No single cost is left whose removal would change that. [The last section](#what-is-lacking) says what we have not measured.
 
-The figures are of ba544d2fa on an idle machine of 32 cores, unless stated. Only the first row, and the first on separate machines, are medians of three runs in turn with the old code. Delays are p50 and p99 in ms.
+The figures are of ba544d2fa or 489570aa3 on an idle machine of 32 cores, unless stated. Only the first row, and the first on separate machines, are medians of three runs in turn with the old code. Delays are p50 and p99 in ms.
 A † marks a run of earlier code. The *skeleton* is a program of seven processes that does only the unavoidable hashing, encrypting, signing, syncing and sending. It ran on another machine, so distances from it are rough.
 
 | | Old | Target | Now | Roofline | |
@@ -14,14 +14,14 @@ A † marks a run of earlier code. The *skeleton* is a program of seven processe
 | Its p99 | 51 | 20 | 34 | 17 | missed |
 | Its clients' µs | 160 | 88 | 135 | 80 | missed |
 | The highest rate with a p99 of 50 | under 50,000 | 120,000 | 50,000 | 160,000 | missed |
-| `peak` on disk: p99 at 50,000, or at 80% of what plain writers hold | 4 to 24 s | 50 | 2.1 s, and 58 at 30,000 † | 32,000 a second | missed |
+| `peak` on disk: p99 at 50,000, or at 80% of what plain writers hold | 4 to 24 s | 50 | 1.7 s; 58 at 30,000 † | 32,000 a second | missed |
 | `peak` at 15,000 with unshared checks: p99; clients' µs | 375; 1,357 | 75; 950 | 358; 1,414 | 17; 900 | missed |
 | `quiet`: p50; a node's cores | 14; 1.1 | 8.4; 0.5 | 14.3; 0.85 | 8; 0.3 | missed |
-| Its cores at 20 messages a second | | 0.17 | 0.22 to 0.28, on crowded cores † | 0.06 | missed |
+| Its cores at 20 messages a second | | 0.17 | 0.33 | 0.06 | missed |
 | `firehose` at 100,000, against Kafka: p50; CPU | 1.2; 0.68 | 0.5; 0.35 | 1.09; 0.49 | 0.55; 0.33 | missed |
 | `firehose` on 20 cores: the highest rate with a p99 of 100 | 75,000 | 200,000 | 125,000 | 180,000 | missed |
-| Small messages beside large ones: p99 over the calm one | 7 | 2 | 1.45 † | | **met** |
-| `peak-wan`: p99 over the floor | | 1.15 | 1.17 †, and 1.30 in [the final run](the-final-runs.md#the-other-shapes) | 1 | missed |
+| Small messages beside large ones: p99 over the calm one | 7 | 2 | 1.34 | | **met** |
+| `peak-wan`: p99 over the floor | | 1.15 | 1.30, and 1.30 in [the final run](the-final-runs.md#the-other-shapes) | 1 | missed |
 | One group on machines of 8 cores | 25,000 at 105 | 100,000 at 60 | 25,000 at 78, and 50,000 at 106 † | 150,000 | missed |
 | The whole peak: machines a member, and p99 | 8 to 10 | 3, at 60 | 8, at 147 and 190 | 2 | missed |
 
@@ -84,7 +84,7 @@ The clients took 1,305 µs against 1,181, which decides nothing.
 A wave costs a node 5 to 7 ms of CPU however little is in it, and `quiet` has as many as the peak. Of its 340 µs a message, `votes` has 91, `replica` 76, `clients` 42, `disk` 42 and `data-in` 30.
 The median message waits 6.2 ms for its proposal, and then 2.3, 1.1 and 1.2 for the three rounds. **The CPU is 2.8 times the skeleton's, and the median 1.7 times.**
 
-At 20 a second each message has three rounds to itself. A minute after the start, plain Java had 39% of a node, compiling 22, waking 11, sockets 9, signatures 8, files 5 and TLS 5.
+At 20 a second each message has three rounds to itself. In an earlier run on crowded cores, a minute after the start, plain Java had 39% of a node, compiling 22, waking 11, sockets 9, signatures 8, files 5 and TLS 5.
 Without its compilers and collector a node took 0.19 core, which is **three times the skeleton's** 3 ms for a lone message.
 
 | Other designs | Result |
@@ -106,8 +106,8 @@ On 20 cores, with unshared checks, the p99 of each 5 s was 70 and 85 at 125,000,
 
 ## Between sites
 
-A typical second's p99 was 138, which is **20 ms above the floor** that the distances set. [Each round adds about 1 ms, and the relay and the proposal each wait for a pace](waves-in-step.md#what-else-is-missed). A node used 2.1 cores, so CPU is not the cause.
-Waves of 4 ms without holds gave 140. [Delivery on COMMITs](delivering-on-commits.md) gave 117, which meets the target, but it weakens P2.
+The p99 was 154, which is **36 ms above the floor** that the distances set. In an earlier run on a calmer host, a typical second's was 138. [Each round adds about 1 ms, and the relay and the proposal each wait for a pace](waves-in-step.md#what-else-is-missed). A node used 2.1 cores, so CPU is not the cause.
+Against that 138, waves of 4 ms without holds gave 140. [Delivery on COMMITs](delivering-on-commits.md) gave 117, which meets the target, but it weakens P2.
 
 ## Separate machines
 
