@@ -28,8 +28,14 @@ We had feared a regression, since `9ccd9f35` once took 41 µs a message and late
 | 3 | `ba544d2fa` | 18.8 | 34.0 | 64 | 44.3 | 135 | 1 |
 | 3 | `ba544d2fa` with `--encrypted` | 21.4 | 179 | 934 | 45.5 | 186 | 1 |
 | 5 | `489570aa3` | 61.4 | 140 | 334 | 52.6 | 154 | 114 |
+| 6 | `ba544d2fa` | 50.4 | 103 | 186 | 46.0 | 142 | 330 |
+| 6 | `489570aa3` | 30.1 | 62.0 | 123 | 49.5 | 148 | 154 |
+| 6 | `ba544d2fa` | 20.7 | 38.1 | 80 | 47.5 | 142 | 12 |
+| 6 | `489570aa3` | 19.7 | 36.1 | 80 | 46.4 | 140 | 1 |
 
-The `baseline` collapsed: 2,253,636 publishes failed, 521 deliveries were missing, and leaders changed 15,044 times. The report flagged the generator there, for Kafka, with encryption and in series 5.
+Series 5 looked like a regression, so series 6 ran its commit in turn with the one before. It shows none at the peak. The other figures of series 5 may also have suffered from its host, and were not repeated.
+
+The `baseline` collapsed: 2,253,636 publishes failed, 521 deliveries were missing, and leaders changed 15,044 times. The report flagged the generator there, for Kafka, with encryption, in series 5 and in the first run of series 6.
 With encryption the nodes' stages were as quick as without, so its tail arises in the clients. They allocated 63 KB for a message and not 30. The cause was not traced.
 
 Of a node's 44 µs, the clients' threads took 9.6, the replica's 9.3, votes 6.4, incoming data 6.1, the disk 3.4, the store 3.2, outgoing data 2.0, clients' reads 1.8 and the compilers 1.5.
