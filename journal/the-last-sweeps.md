@@ -15,10 +15,10 @@ Every run had fresh seeds, and each but the last two was ended when newer code w
 | The same | 20700000 | 200+ | None |
 | ba544d2fa | 21000000 | 1,300+ | 21001046 |
 | f2fe55f41 | 22000000 | 700+ | None |
-| The product and simulator of 489570aa3, but for one comment | 23000000 | 2,700+ | 23001290 |
-| The same | 24000000 | 3,300+ | 24001139, 24003010 |
+| The product and simulator of 489570aa3, but for one comment | 23000000 | 3,900+ | 23001290, 23002711 |
+| The same | 24000000 | 4,500+ | 24001139, 24003010, 24003096 |
 
-Three failures were the product's, and four the simulator's. Two show one bug that is open. Each of the other five seeds passed on its own commit with the fix alone. Another model checked the changes to the simulator.
+So 5 of about 8,400 seeds failed on the final product. Of all nine failures, five were the product's and four the simulator's. Four show two bugs that are open. Each of the other five seeds passed on its own commit with the fix alone. Another model checked the changes to the simulator.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -27,6 +27,8 @@ Three failures were the product's, and four the simulator's. Two show one bug th
 | 20600416 | A simulated liar hides recoveries from its own node. After two, that node rightly refused its segments from in between, which counted as damage. | `NodeAudit` excuses only such a liar's node. To tell it of recoveries would have ended its votes in the old views, and so tested less. |
 | 21001046 | Of four members one had a twin, and another lost its disk again just after it had enacted a recovery. Only two remembered their votes, so P8 owed nothing, but the simulator demanded progress. | Any wiped disk of a member that has ever signed counts as having lost votes. That had held only for strayed nodes. |
 | 23001290, 24003010 | [An honest leader was accused when a follower had no room.](bugs/bug-new-progress-22.md) | None yet. |
+| 23002711 | The same accusation, after [a refused checkpoint](bugs/bug-new-progress-22.md). | None yet. |
+| 24003096 | [Liars kept a new topic from being placed.](bugs/a-checkpoint-that-no-leader-lasted-for.md) | None yet. |
 | 24001139 | Before a recovery the simulator mends what a restored backup needs of a rotten object store. This node then resumed from the later objects, one of which was really lost, and `supply` rightly said so. | The rest is mended once such a node resumes. The last two runs did not have this fix. |
 
 ## Planted bugs

@@ -93,6 +93,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-progress-7](bug-new-progress-7.md) | NEW-PROGRESS-7: a censoring leader outlasts an ID that has under about 6 s to live |
 | [bug-new-progress-8](bug-new-progress-8.md) | NEW-PROGRESS-8: a liar can overrun its share of the disks by the locks of the last minutes |
 | [bug-new-progress-22](bug-new-progress-22.md) | NEW-PROGRESS-22: an honest leader is accused when a follower has no room |
+| [a-checkpoint-that-no-leader-lasted-for](a-checkpoint-that-no-leader-lasted-for.md) | Liars that end every view within 3 s keep a new topic from being placed. It is open |
 | [bug-new-progress-9](bug-new-progress-9.md) | NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5 |
 | [bug-new-progress-10](bug-new-progress-10.md) | NEW-PROGRESS-10: liars could depose an honest leader with requests for a checkpoint |
 | [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |

@@ -12,4 +12,7 @@ Two honest followers had no room for that batch, and with two liars it got no qu
 **A second way.** Seed 24003010 has four members and allows 1,211 bytes. One honest follower already held 1,504 for the leader, and the liar did not vote. The stuck batch filled the leader's whole window,
 so slices waited in eight or more of its partitions, and the other follower accused it. The fix above would not help there.
 
+**A third.** Seed 23002711 allows 2,207 bytes. The leader's checkpoint was not certified, probably for its date, since the clocks were apart. No honest follower prepared the batch behind it.
+The leader proposed nothing more, presumably because that batch filled its window, and was accused in the same way.
+
 **Test.** `FollowerWithoutRoomTest` replays the first seed.
