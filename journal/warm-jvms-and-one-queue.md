@@ -68,6 +68,30 @@ reasons apart from the machine: an outdated hash of a format, and a renamed test
 `KafkajsRetryTest` and `DurabilityTest` then passed in 13 min 44 s and 4.9 GiB. They were the heaviest that we had timed, which was not all.
 The memory was sampled every 4 s, and not limited. Neither run had the start cache.
 
+## Reaching the aims
+
+New features then took the full check to between 15 and 17 minutes, and 367 minutes of processor time. `StoriesTest` ended three minutes after all else, because at a lower priority it got only two cores.
+
+| Change | Gain by itself |
+|---|---|
+| The model's 15 long searches are compiled with `-O2`, and its 40 short ones with `-O0`. Most had `-O1`, which costs 8 s and runs 2.5 times slower than `-O2`. | 1,361 to about 1,000 s of processor time |
+| [Cheaper simulations](cheaper-seeds.md), whose options the simulated tests now use too | 1,865 to about 1,000 s for the stories. A marked story that now stops at its first miss shares in that. |
+| The stories and the model keep the usual priority | They end in 8 and 7 minutes, where they took 16 and 12. This was not measured apart from the two above. |
+| The static analysis and the check of formatting start beside the build | `./check` went from 3 min 50 s to 2 min 43 s |
+
+*Wrong guess:* that the tests on real processes had one large cost left. In six of them, compiling took a tenth of the time and the kernel a fifth, and the rest was spread out.
+
+| Run, once each | Cores | Commit | Time | Most memory |
+|---|---|---|---|---|
+| `./check --full` | 32 | cc8d2345f | 11 min 36 s | |
+| `./check --full`, with other work on eight cores for five minutes | 32 | 96ce9c558 | 13 min 38 s. One file's formatting failed. | |
+| `./check` | 32 | c500ab5a9 | 2 min 43 s | |
+| `./check`, beside two sweeps | 32 | cc8d2345f | 3 min 27 s | |
+| `./check` | 2 | The code of ba544d2fa | 23 min 8 s | 10.2 GiB |
+| `RunsTest`, `RebuildTest`, `KafkajsThroughFaultsTest`, `RollingUpgradeTest` and `LiesOnProcessesTest` | 2 | The same | 27 min 43 s | 13.6 GiB |
+
+No test failed in them. Those five are the heaviest on real processes. The stories and the model are heavier, have no time limits, and were not run on two cores. The memory was sampled, and not limited.
+
 ## Sweeps and traces
 
 A sweep on 32 cores ran 32 seeds in one heap, and a seed whose liars flood can hold gigabytes. So `tools/sweep` takes the memory as its
