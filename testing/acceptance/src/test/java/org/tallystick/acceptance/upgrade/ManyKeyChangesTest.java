@@ -17,7 +17,7 @@ class ManyKeyChangesTest {
 
     @Test
     void oneChangeRotatesAllOfAMembersNodesAndASmallReceiptLeavesItOut(@TempDir Path folder) throws Exception {
-        try (var sample = new LevelOneSample("two-groups", folder)) {
+        try (var sample = new OldSample(1, "two-groups", folder)) {
             Files.copy(sample.folder.resolve("roster.json"), sample.folder.resolve("founding.json"));
             sample.exchange
                     .folder()
@@ -55,7 +55,7 @@ class ManyKeyChangesTest {
         }
     }
 
-    private static void prepareNextKeys(LevelOneSample sample) throws IOException {
+    private static void prepareNextKeys(OldSample sample) throws IOException {
         for (int group = 0; group < NODES.size(); group++) {
             NodeEntry node = sample.exchange.roster().group(group).node(3);
             sample.tally("keys node --out " + NODES.get(group) + "/next.key --peer-address " + node.peerAddress()
@@ -67,7 +67,7 @@ class ManyKeyChangesTest {
         }
     }
 
-    private static void change(LevelOneSample sample, int number, String proposal) {
+    private static void change(OldSample sample, int number, String proposal) {
         sample.tally(proposal + as("customs")).succeeded();
         sample.tally("proposal approve " + number + as("north-port")).succeeded();
         sample.tally("proposal approve " + number + as("south-port")).succeeded();

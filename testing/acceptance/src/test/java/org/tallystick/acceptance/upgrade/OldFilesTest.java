@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.offline.ProofFiles;
@@ -30,9 +32,10 @@ class OldFilesTest {
     @TempDir
     Path folder;
 
-    @Test
-    void everyVectorOfLevelOneGetsTheSameVerdictFromBothVerifiers() throws Exception {
-        Path vectors = LevelOneSample.unpack("vectors", folder);
+    @ParameterizedTest
+    @FieldSource("org.tallystick.acceptance.upgrade.OldSample#RELEASED_LEVELS")
+    void everyOldVectorGetsTheSameVerdictFromBothVerifiers(int level) throws Exception {
+        Path vectors = OldSample.unpack(level, "vectors", folder);
         Map<String, List<JsonNode>> byRoster =
                 JSON.readTree(vectors.resolve("vectors.json").toFile()).findParents("file").stream()
                         .collect(Collectors.groupingBy(
@@ -67,7 +70,7 @@ class OldFilesTest {
 
     @Test
     void anEncryptedProfileAHistoryOfDecisionsAndADataFolderOpen() throws Exception {
-        try (var sample = new LevelOneSample("clean", folder)) {
+        OldSample.forEachLevel("clean", folder, sample -> {
             assertThat(sample.tally("proposal verify --history governance.history --roster roster.json")
                             .succeeded()
                             .out())
@@ -81,7 +84,7 @@ class OldFilesTest {
                             "topic list --profile encrypted.profile")
                     .finish()
                     .succeeded();
-        }
+        });
     }
 
     @Test

@@ -23,7 +23,7 @@ import org.tallystick.node.local.ExchangeFolder;
 class UnknownLevelTest {
     @Test
     void aNodeStopsWithAnExitCodeThatAsksForNoRestartAndSaysWhy(@TempDir Path folder) throws Exception {
-        try (var sample = new LevelOneSample("clean", folder)) {
+        try (var sample = new OldSample(1, "clean", folder)) {
             sample.exchange.startAll();
             List<Process> processes = sample.exchange.nodes().stream()
                     .map(node -> node.process().orElseThrow())

@@ -25,9 +25,9 @@ import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.LocalExchange;
 
-/** The present nodes start on data folders that commit fd4d0370 wrote, and go on where that left off. */
+/** The present nodes start on data folders that earlier releases wrote, and go on where those left off. */
 @Tag("split")
-class LevelOneFoldersTest {
+class OldFoldersTest {
     private static final String RELEASES = "customs.releases";
 
     @TempDir
@@ -35,7 +35,7 @@ class LevelOneFoldersTest {
 
     @Test
     void stoppedCleanly() throws Exception {
-        try (var sample = new LevelOneSample("clean", folder)) {
+        OldSample.forEachLevel("clean", folder, sample -> {
             goesOn(sample, 10);
 
             assertThat(sample.tally("proposal list").succeeded().out())
@@ -50,33 +50,26 @@ class LevelOneFoldersTest {
             assertThat(sample.tally("limit list").succeeded().out()).containsPattern("topics .*77");
             sample.tally("propose level 3 --authority customs/authority.key --roster roster.json")
                     .failedSaying("knows format levels up to 2");
-        }
+        });
     }
 
     @Test
     void withSavedPositionsAndKafkaOffsets() throws Exception {
-        try (var sample = new LevelOneSample("clean", folder)) {
+        OldSample.forEachLevel("clean", folder, sample -> {
             sample.exchange.startAll();
 
             assertThat(sample.tally("subscribe customs.notices --from-beginning --group readers --max 1")
                             .succeeded()
                             .lines())
                     .containsExactly("notice 4");
-            try (var gateway = new Gateway(
-                            GatewayOptions.onLoopback(0, ClientProfile.read(sample.folder.resolve("client.profile"))));
-                    Admin admin = Admin.create(Map.of("bootstrap.servers", String.valueOf(gateway.address())))) {
-                assertThat(admin.listConsumerGroupOffsets("kafka-readers")
-                                .partitionsToOffsetAndMetadata()
-                                .get())
-                        .isEqualTo(Map.of(new TopicPartition(RELEASES, 0), new OffsetAndMetadata(7, "a note")));
-            }
-        }
+            hasKafkaOffset(sample.folder.resolve("client.profile"), 7);
+        });
     }
 
     /** The app's other keys had come to 2 and 3, and these to 6 and 8. */
     @Test
     void withTwoPositionsForOneAppsName() throws Exception {
-        try (var sample = new LevelOneSample("clean", folder)) {
+        try (var sample = new OldSample(1, "clean", folder)) {
             sample.exchange.startAll();
             Path further = sample.folder.resolve("twice-2.profile");
 
@@ -86,29 +79,39 @@ class LevelOneFoldersTest {
                                 .lines())
                         .containsExactly("notice " + next);
             }
-            try (var gateway = new Gateway(GatewayOptions.onLoopback(0, ClientProfile.read(further)));
-                    Admin admin = Admin.create(Map.of("bootstrap.servers", String.valueOf(gateway.address())))) {
-                assertThat(admin.listConsumerGroupOffsets("kafka-readers")
-                                .partitionsToOffsetAndMetadata()
-                                .get())
-                        .isEqualTo(Map.of(new TopicPartition(RELEASES, 0), new OffsetAndMetadata(3, "a note")));
-            }
+            hasKafkaOffset(further, 3);
         }
     }
 
-    /** Every node had locked "release 10" and the creation of a topic, and none had certified either. */
+    /** From level 2 on, an app's keys share its positions. The first had saved 2 and 3, and the second went on to 8 in both. */
+    @Test
+    void withPositionsThatAnAppsNewKeysHaveMovedOn() throws Exception {
+        try (var sample = new OldSample(2, "clean", folder)) {
+            sample.exchange.startAll();
+
+            assertThat(sample.tally("subscribe customs.notices --group readers --max 1 --profile twice-1.profile")
+                            .succeeded()
+                            .lines())
+                    .containsExactly("notice 8");
+            hasKafkaOffset(sample.folder.resolve("twice-2.profile"), 8);
+        }
+    }
+
+    /** Every node had locked "release 10", at level 1 the creation of a topic too, and none had certified either. */
     @Test
     void cutOffInMidVote() throws Exception {
-        try (var sample = new LevelOneSample("mid-vote", folder)) {
+        OldSample.forEachLevel("mid-vote", folder, sample -> {
             goesOn(sample, 11);
 
-            assertThat(sample.tally("topic list").succeeded().out()).contains("customs.locked");
-        }
+            if (sample.level == 1) {
+                assertThat(sample.tally("topic list").succeeded().out()).contains("customs.locked");
+            }
+        });
     }
 
     @Test
     void trimmed() throws Exception {
-        try (var sample = new LevelOneSample("trimmed", folder)) {
+        OldSample.forEachLevel("trimmed", folder, sample -> {
             goesOn(sample, 10);
 
             sample.start("publish customs.brief --partition 0 --instance 7")
@@ -119,60 +122,60 @@ class LevelOneFoldersTest {
                             .succeeded()
                             .lines())
                     .isEqualTo(releases(5, 10));
-        }
+        });
     }
 
     @Test
     void withTwoGroups() throws Exception {
-        try (var sample = new LevelOneSample("two-groups", folder)) {
+        OldSample.forEachLevel("two-groups", folder, sample -> {
             goesOn(sample, 10);
-        }
+        });
     }
 
     @Test
     void afterAKeyChange() throws Exception {
-        try (var sample = new LevelOneSample("key-change", folder)) {
+        OldSample.forEachLevel("key-change", folder, sample -> {
             goesOn(sample, 10);
 
             sample.tally("verify receipts/after-the-change.receipt new.receipt --roster founding-roster.json")
                     .succeeded();
-        }
+        });
     }
 
     @Test
     void afterARecovery() throws Exception {
-        try (var sample = new LevelOneSample("recovery", folder)) {
+        OldSample.forEachLevel("recovery", folder, sample -> {
             sample.tally("recover enact customs/node.json recovery").succeeded();
             goesOn(sample, 10);
             rebuildsANode(sample);
 
             sample.tally("recover record recovery --authority customs/authority.key --roster roster.json")
                     .succeeded();
-        }
+        });
     }
 
     @Test
     void afterARecoveryThatWasRecorded() throws Exception {
-        try (var sample = new LevelOneSample("recovery-recorded", folder)) {
+        OldSample.forEachLevel("recovery-recorded", folder, sample -> {
             goesOn(sample, 10);
             rebuildsANode(sample);
 
             assertThat(sample.tally("recover list").succeeded().out()).contains("shipping-line");
-        }
+        });
     }
 
     @Test
     void withARecoveryThatWasSignedAndNotEnacted() throws Exception {
-        try (var sample = new LevelOneSample("recovery-signed", folder)) {
+        OldSample.forEachLevel("recovery-signed", folder, sample -> {
             for (String member : sample.exchange.roster().memberNames()) {
                 sample.tally("recover enact " + member + "/node.json recovery").succeeded();
             }
             goesOn(sample, 10);
-        }
+        });
     }
 
     /** @param held how many messages the old release left in the first partition */
-    private static void goesOn(LevelOneSample sample, int held) throws Exception {
+    private static void goesOn(OldSample sample, int held) throws Exception {
         sample.exchange.startAll();
         awaitLevelTwo(sample.exchange);
 
@@ -185,7 +188,7 @@ class LevelOneFoldersTest {
                                 .withSequence(sequence))
                         .join();
                 assertThat(receipt.offset()).isEqualTo(sequence);
-                assertThat(receipt.proof().batch().header().level()).isEqualTo(sequence < held ? 1 : 2);
+                assertThat(receipt.proof().batch().header().level()).isEqualTo(sequence < held ? sample.level : 2);
                 Files.write(
                         sample.folder.resolve(sequence < held ? "resent.receipt" : "new.receipt"), receipt.encode());
             }
@@ -219,7 +222,17 @@ class LevelOneFoldersTest {
         assertThat(sample.exchange.unexpectedExits()).isEmpty();
     }
 
-    private static void rebuildsANode(LevelOneSample sample) {
+    private static void hasKafkaOffset(Path profile, long offset) throws Exception {
+        try (var gateway = new Gateway(GatewayOptions.onLoopback(0, ClientProfile.read(profile)));
+                Admin admin = Admin.create(Map.of("bootstrap.servers", String.valueOf(gateway.address())))) {
+            assertThat(admin.listConsumerGroupOffsets("kafka-readers")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .isEqualTo(Map.of(new TopicPartition(RELEASES, 0), new OffsetAndMetadata(offset, "a note")));
+        }
+    }
+
+    private static void rebuildsANode(OldSample sample) {
         sample.exchange.node(1).wipe();
         sample.exchange.node(1).start();
         sample.exchange.await(
@@ -236,13 +249,13 @@ class LevelOneFoldersTest {
         }
     }
 
-    private static void bothVerifiersAccept(LevelOneSample sample, String... files) throws Exception {
+    private static void bothVerifiersAccept(OldSample sample, String... files) throws Exception {
         sample.tally("verify " + String.join(" ", files) + " --roster roster.json")
                 .succeeded();
         SecondVerifier.check(sample.folder, "roster.json", List.of(files)).succeeded();
     }
 
-    private static List<String> releases(int first, int last) {
+    static List<String> releases(int first, int last) {
         return IntStream.rangeClosed(first, last)
                 .mapToObj(number -> "release " + number)
                 .toList();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.node.local.ExchangeFolder;
@@ -18,9 +19,10 @@ import org.tallystick.node.local.FreePorts;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
-/** An exchange that commit fd4d0370 left, unpacked and moved to free ports. testing/samples/README.md says what each holds. */
-public final class LevelOneSample implements AutoCloseable {
-    private static final Path ARCHIVE = TallyProcess.ROOT.resolve("testing/samples/level-1/samples.tar.xz");
+/** An exchange that an earlier release left, unpacked and moved to free ports. testing/samples/README.md says what each holds. */
+public final class OldSample implements AutoCloseable {
+    static final List<Integer> RELEASED_LEVELS = List.of(1, 2);
+
     private static final Pattern MOVABLE_ADDRESS = Pattern.compile("127\\.0\\.0\\.1:[0-9]+");
 
     /** The node that the sample "key-change" has changed must listen on this host, because its addresses are signed. */
@@ -31,11 +33,15 @@ public final class LevelOneSample implements AutoCloseable {
 
     public final Path folder;
 
+    /** The format level of the release that wrote it. */
+    public final int level;
+
     private final @Nullable DatagramSocket turn;
 
     /** Unpacks the sample of that name below {@code parent}. */
-    public LevelOneSample(String name, Path parent) throws IOException, InterruptedException {
-        folder = unpack(name, parent);
+    public OldSample(int level, String name, Path parent) throws IOException, InterruptedException {
+        this.level = level;
+        folder = unpack(level, name, parent);
         moveToFreePorts();
         turn = name.equals("key-change") ? awaitTurnAtSignedAddress() : null;
         exchange = new LocalExchange(
@@ -44,11 +50,24 @@ public final class LevelOneSample implements AutoCloseable {
                         .withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms128m", "-Xmn64m")));
     }
 
-    static Path unpack(String name, Path parent) {
-        TallyProcess.start(parent, Map.of(), List.of("tar", "-xJf", ARCHIVE.toString(), name))
+    /** Runs the check on each released level's sample of that name. */
+    static void forEachLevel(String name, Path parent, ThrowingConsumer<OldSample> check)
+            throws IOException, InterruptedException {
+        for (int level : RELEASED_LEVELS) {
+            System.out.println("Opening the sample " + name + " of level " + level + ".");
+            try (var sample = new OldSample(level, name, parent)) {
+                check.accept(sample);
+            }
+        }
+    }
+
+    static Path unpack(int level, String name, Path parent) throws IOException {
+        Path archive = TallyProcess.ROOT.resolve("testing/samples/level-" + level + "/samples.tar.xz");
+        Path target = Files.createDirectories(parent.resolve("level-" + level));
+        TallyProcess.start(target, Map.of(), List.of("tar", "-xJf", archive.toString(), name))
                 .finish()
                 .succeeded();
-        return parent.resolve(name);
+        return target.resolve(name);
     }
 
     private void moveToFreePorts() throws IOException {
