@@ -278,6 +278,13 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-15](bug-gw-15.md) | GW-15: describing over 2,000 groups at once never succeeded |
 | [bug-gw-16](bug-gw-16.md) | GW-16: `__receipts` topics could not be read from one member |
 | [bug-gw-17](bug-gw-17.md) | GW-17: a dry run of CreateTopics approved what would be refused |
+| [bug-gw-203](bug-gw-203.md) | GW-203: a gateway gave the count of partitions from before a growth |
+| [bug-gw-202](bug-gw-202.md) | GW-202: records were acknowledged and never logged |
+| [bug-hist-201](bug-hist-201.md) | HIST-201: a standby whose clock was ahead logged records twice |
+| [bug-gw-206](bug-gw-206.md) | GW-206: a replaced gateway woke and logged stale records |
+| [bug-gw-210](bug-gw-210.md) | GW-210: a standby that was cut off held up new clients |
+| [bug-spec-6](bug-spec-6.md) | SPEC-6: in an outage, the list of all topics was empty |
+| [bug-out-4](bug-out-4.md) | OUT-4: a pattern for a member's topics also read the gateway's own records |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
 | [bug-new-kafka-2](bug-new-kafka-2.md) | NEW-KAFKA-2: a new kafkajs batch could be acknowledged for a trimmed one, and so be lost |
 | [bug-new-kafka-3](bug-new-kafka-3.md) | NEW-KAFKA-3: a consumer that paused a partition on a lost branch was let read on |

@@ -40,6 +40,7 @@ import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.Inflow;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
@@ -104,13 +105,7 @@ final class RequestRouter implements RequestHandler {
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
-            // A client asks only every few minutes whether a topic has grown.
-            case MetadataRequest metadata ->
-                app.refreshIfDue()
-                        .thenCompose(_ -> shared.newTopics.createMissing(metadata, memory.user()))
-                        .thenCompose(_ -> clusterFor(software))
-                        .thenCompose(shown -> shown.metadata(app, metadata))
-                        .thenApply(this::inTheClientsOrder);
+            case MetadataRequest metadata -> describeTopics(metadata, software);
             case DescribeClusterRequest _ -> clusterFor(software).thenApply(shown -> shown.describe(app));
             case FindCoordinatorRequest find -> clusterFor(software).thenApply(shown -> shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
@@ -139,6 +134,32 @@ final class RequestRouter implements RequestHandler {
     @Override
     public ApiMessage recheck(ApiMessage answer) {
         return shared.coordinator.recheck(answer);
+    }
+
+    /** Without a quorum only the gateway that leads gives counts of partitions, so that no client gets a lower one from another. */
+    private CompletableFuture<MetadataResponseData> describeTopics(MetadataRequest request, ClientSoftware software) {
+        GatewayApp app = shared.app;
+        return app.topics()
+                .confirm()
+                .thenCompose(isConfirmed -> clusterFor(software).thenCompose(shown -> {
+                    if (!isConfirmed && !shown.isLedBy(peers.own())) {
+                        // Clients would keep asking the gateway to which they are connected.
+                        inflow.hangUp();
+                        return request.isAllTopics()
+                                ? CompletableFuture.<MetadataResponseData>failedFuture(KafkaErrors.timedOut())
+                                : CompletableFuture.completedFuture(shown.withoutPartitions(app, request));
+                    }
+                    return shared.newTopics
+                            .createMissing(request, memory.user())
+                            .thenCompose(_ -> shown.metadata(app, request))
+                            .thenApply(this::inTheClientsOrder);
+                }))
+                .whenComplete((_, error) -> {
+                    if (error != null && request.isAllTopics()) {
+                        // Such an answer has no place for an error, and would say that there are no topics.
+                        connection.close().run();
+                    }
+                });
     }
 
     private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software) {

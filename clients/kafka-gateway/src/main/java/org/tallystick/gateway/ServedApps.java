@@ -36,6 +36,8 @@ public final class ServedApps implements RequestHandler.Source {
     /** Below the ten seconds for which Kafka's clients wait to be logged in. */
     private static final long LOGIN_WAIT_SECONDS = 8;
 
+    private static final long TOPICS_INTERVAL_SECONDS = 2;
+
     /**
      * What the process provides.
      *
@@ -147,7 +149,15 @@ public final class ServedApps implements RequestHandler.Source {
         String name = app.name();
         meters.addApp(name, () -> holdsClaimOf(name));
         claim.lost().thenAccept(reason -> stopServing(profile, shared, reason));
+        keepUpWithTopics(shared, thread);
         return shared;
+    }
+
+    private static void keepUpWithTopics(RequestRouter.Shared shared, ScheduledExecutorService thread) {
+        if (!shared.claim().lost().isDone() && !shared.app().revoked().isDone()) {
+            shared.app().topics().keepUp();
+            var _ = thread.schedule(() -> keepUpWithTopics(shared, thread), TOPICS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        }
     }
 
     private boolean holdsClaimOf(String app) {

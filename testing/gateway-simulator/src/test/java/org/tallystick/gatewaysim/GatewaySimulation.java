@@ -133,15 +133,7 @@ public final class GatewaySimulation {
         switch (dice.nextInt(6)) {
             case 0 -> forAWhile(gateway, "dead", gateway::kill, () -> startGateway(address));
             case 1 -> forAWhile(gateway, "frozen", () -> gateway.isFrozen = true, () -> gateway.isFrozen = false);
-            case 2 ->
-                forAWhile(
-                        gateway,
-                        "cut off",
-                        () -> {
-                            gateway.isCutOff = true;
-                            gateway.breakConnections();
-                        },
-                        () -> gateway.isCutOff = false);
+            case 2 -> forAWhile(gateway, "cut off", gateway::cutOff, () -> gateway.isCutOff = false);
             case 3 ->
                 forAWhile(
                         gateway,
@@ -183,8 +175,13 @@ public final class GatewaySimulation {
     /** The values that the members have certified. */
     List<String> logOf(int partition) {
         List<String> values = logs.get(partition);
-        for (Batch batch :
-                exchange.context().messageRecord().log(topic.resultNow().partitionId(partition))) {
+        for (Batch batch : exchange.context()
+                .messageRecord()
+                .log(exchange.context()
+                        .checker()
+                        .placedTopic(TOPIC)
+                        .orElseThrow()
+                        .partitionId(partition))) {
             if (batch.header().firstOffset() == values.size()) {
                 batch.slices()
                         .forEach(slice -> slice.records().toList().forEach(record -> values.add(valueOf(record))));

@@ -32,6 +32,7 @@ final class KafkaLink implements Inflow {
 
     private final World world;
     private final SimulatedGateway gateway;
+    private final ClientSoftware software;
     private final SimulatedThread thread;
     private final List<Call> awaited = new ArrayList<>();
     private final Queue<Runnable> unread = new ArrayDeque<>();
@@ -44,6 +45,11 @@ final class KafkaLink implements Inflow {
     private boolean isHangingUp;
 
     KafkaLink(SimulatedGateway gateway) {
+        this(gateway, ClientSoftware.JAVA);
+    }
+
+    KafkaLink(SimulatedGateway gateway, ClientSoftware software) {
+        this.software = software;
         this.world = gateway.world;
         this.gateway = gateway;
         this.thread = world.dice().oneOf(gateway.threads);
@@ -120,11 +126,7 @@ final class KafkaLink implements Inflow {
         AbstractRequest request =
                 AbstractRequest.parseRequest(api, version, MessageUtil.toByteBufferAccessor(data, version)).request;
         try {
-            var _ = handler.answer(
-                            new RequestHeader(api, version, "client", 0),
-                            request,
-                            ClientSoftware.JAVA,
-                            System.nanoTime())
+            var _ = handler.answer(new RequestHeader(api, version, "client", 0), request, software, System.nanoTime())
                     .whenComplete((answer, error) -> onThread(() -> call.answer = error == null
                             ? answer
                             : request.getErrorResponse(0, KafkaErrors.asKafkas(error))

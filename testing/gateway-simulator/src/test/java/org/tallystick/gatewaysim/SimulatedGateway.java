@@ -27,12 +27,13 @@ import org.tallystick.simulator.world.World;
 /** One run of a gateway process: its apps, threads and probes, and its connections to the exchange. */
 final class SimulatedGateway {
     final World world;
-    final long dateErrorMillis;
+
     final ServedApps apps;
     final MemoryShare memory = SimulatedMemory.ofOneUser();
     final SimulatedThread clientThread = new SimulatedThread(this);
     final List<SimulatedThread> threads = List.of(new SimulatedThread(this), new SimulatedThread(this));
     final List<KafkaLink> links = new ArrayList<>();
+    long dateErrorMillis;
     boolean isAlive = true;
     boolean isFrozen;
 
@@ -143,7 +144,8 @@ final class SimulatedGateway {
     }
 
     /** What it has sent may still arrive. */
-    void breakConnections() {
+    void cutOff() {
+        isCutOff = true;
         List.copyOf(connections).forEach(connection -> connection.breakWith("connection reset"));
     }
 

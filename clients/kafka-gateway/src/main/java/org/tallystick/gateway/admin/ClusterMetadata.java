@@ -68,23 +68,44 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
                         .listTopics()
                         .thenApply(all -> all.topics().stream()
                                 .filter(app::lists)
-                                .map(topic -> describe(topic.name(), topic))
+                                .map(topic ->
+                                        describe(topic.name(), app.topics().atLeastAsKnown(topic)))
                                 .toList())
                 : Futures.forEach(
                         // Or a short request could ask for a large topic a million times.
                         request.data().topics().stream().distinct().toList(),
                         asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
-        return topics.thenApply(found -> new MetadataResponseData()
-                        .setClusterId(idOf(app))
-                        .setControllerId(leader.id())
-                        .setBrokers(new MetadataResponseBrokerCollection(brokers.stream()
-                                .map(one -> new MetadataResponseBroker()
-                                        .setNodeId(one.id())
-                                        .setHost(one.host())
-                                        .setPort(one.port()))
-                                .toList()))
-                        .setTopics(new MetadataResponseTopicCollection(found)))
-                .thenCompose(answer -> AuthorizedOperations.addTo(answer, request, app));
+        return topics.thenCompose(found -> AuthorizedOperations.addTo(answerWith(app, found), request, app));
+    }
+
+    public boolean isLedBy(Address gateway) {
+        return leader.host().equals(gateway.host()) && leader.port() == gateway.port();
+    }
+
+    /** It names the brokers. At this error every client asks again, and none drops a partition's sequence numbers. */
+    public MetadataResponseData withoutPartitions(GatewayApp app, MetadataRequest request) {
+        return answerWith(
+                app,
+                request.data().topics().stream()
+                        .distinct()
+                        .map(asked -> new MetadataResponseTopic()
+                                .setName(asked.name())
+                                .setTopicId(asked.topicId())
+                                .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()))
+                        .toList());
+    }
+
+    private MetadataResponseData answerWith(GatewayApp app, List<MetadataResponseTopic> topics) {
+        return new MetadataResponseData()
+                .setClusterId(idOf(app))
+                .setControllerId(leader.id())
+                .setBrokers(new MetadataResponseBrokerCollection(brokers.stream()
+                        .map(one -> new MetadataResponseBroker()
+                                .setNodeId(one.id())
+                                .setHost(one.host())
+                                .setPort(one.port()))
+                        .toList()))
+                .setTopics(new MetadataResponseTopicCollection(topics));
     }
 
     private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {

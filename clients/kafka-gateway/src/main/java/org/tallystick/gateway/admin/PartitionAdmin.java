@@ -50,7 +50,7 @@ public final class PartitionAdmin {
 
     private static CompletableFuture<Void> grow(GatewayApp app, GrowTopic command) {
         return app.client().growTopic(command).thenAccept(growth -> {
-            app.onGrown(growth.topic());
+            app.topics().learn(growth.topic());
             requireMore(growth.countBefore(), command.partitionCount());
         });
     }

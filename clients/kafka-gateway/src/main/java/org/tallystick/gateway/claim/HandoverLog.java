@@ -111,6 +111,7 @@ public final class HandoverLog {
     /** Completes once the notes are certified. */
     private CompletableFuture<Void> noted = CompletableFuture.completedFuture(null);
 
+    private long passedMillis;
     private boolean isNoteUnwritten;
 
     private Runnable appendAgain = () -> {};
@@ -180,12 +181,17 @@ public final class HandoverLog {
         return !unwritten.isEmpty() || isNoteUnwritten || !beingWritten.isEmpty();
     }
 
+    /** From now on it neither reads nor writes the entries that were to be kept until before this time. */
+    void forgetUpTo(long millis) {
+        passedMillis = millis;
+    }
+
     byte[] encode() {
-        long now = System.currentTimeMillis();
-        pages.removeIf(page -> page.keepUntilMillis < now);
+
+        pages.removeIf(page -> page.keepUntilMillis < passedMillis);
         pages.subList(0, Math.max(0, pages.size() - MAX_ENTRIES / ENTRIES_PER_PAGE))
                 .clear();
-        newest.removeIf(entry -> entry.keepUntilMillis < now);
+        newest.removeIf(entry -> entry.keepUntilMillis < passedMillis);
         int bytes = newest.stream().mapToInt(entry -> entry.bytes.length).sum();
         while (!unwritten.isEmpty() && newest.size() < MAX_ENTRIES_PER_WRITE && bytes < MAX_ENTRY_BYTES_PER_WRITE) {
             Unwritten next = unwritten.remove();
@@ -275,17 +281,18 @@ public final class HandoverLog {
         }
         notes = new ArrayList<>(last.notes);
         notes.set(Note.STAMPS.ordinal(), new byte[0]);
-        long now = System.currentTimeMillis();
-        return last.pages.stream().anyMatch(page -> page.keepUntilMillis >= now)
-                || last.newest.stream().anyMatch(entry -> entry.keepUntilMillis >= now);
+
+        return last.pages.stream().anyMatch(page -> page.keepUntilMillis >= passedMillis)
+                || last.newest.stream().anyMatch(entry -> entry.keepUntilMillis >= passedMillis);
     }
 
     /** Goes on from what the last holder wrote. */
     CompletableFuture<Void> restore(byte[] bytes, Executor thread) {
         Contents last = Contents.of(bytes);
-        long now = System.currentTimeMillis();
-        List<Page> kept =
-                last.pages.stream().filter(page -> page.keepUntilMillis >= now).toList();
+
+        List<Page> kept = last.pages.stream()
+                .filter(page -> page.keepUntilMillis >= passedMillis)
+                .toList();
         var entries = new ArrayList<Entry>();
         CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
         for (List<Page> some :

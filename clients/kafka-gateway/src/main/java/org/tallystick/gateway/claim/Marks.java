@@ -59,7 +59,7 @@ public final class Marks {
 
     public byte @Nullable [] get(long key) {
         Mark mark = all.get(key);
-        return mark == null || mark.keepUntilMillis() < System.currentTimeMillis() ? null : mark.value();
+        return mark == null || mark.keepUntilMillis() < claim.clock().millis() ? null : mark.value();
     }
 
     public boolean hasRoomFor(long key) {
@@ -89,7 +89,7 @@ public final class Marks {
     }
 
     private void dropExpired() {
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = claim.clock().millis();
         all.values().removeIf(mark -> mark.keepUntilMillis() < nowMillis);
     }
 

@@ -86,6 +86,7 @@ public final class ServingClaim {
     private final long key;
     private final long process = RANDOM.nextLong(1, Long.MAX_VALUE);
     private final ProducerIds producerIds = new ProducerIds(process, RANDOM.nextLong());
+    private final CheckedClock clock = new CheckedClock(System::currentTimeMillis, System::nanoTime);
     private final HandoverLog handover;
     private final CompletableFuture<ServedElsewhereException> lost = new CompletableFuture<>();
     private volatile long validUntilNanos = System.nanoTime();
@@ -99,6 +100,7 @@ public final class ServingClaim {
 
     private long peerFoundAtNanos;
     private volatile boolean hasBeenHeld;
+    private volatile int group;
 
     /** Its last write. Null until it holds the claim. */
     private @Nullable Version own;
@@ -140,14 +142,18 @@ public final class ServingClaim {
         return handover;
     }
 
+    public CheckedClock clock() {
+        return clock;
+    }
+
     /** Higher than that of every earlier holder. Like {@link #handover}, it is for this claim's thread, once confirmed. */
     public long term() {
         return term;
     }
 
-    /** The group of nodes that holds it. */
-    public CompletableFuture<Integer> group() {
-        return register.group();
+    /** The group of nodes that holds it. Any thread may call it, once it {@link #hasBeenHeld}. */
+    public int group() {
+        return group;
     }
 
     /** That group's last recovery before the last write. Like {@link #handover}, it is for this claim's thread, once confirmed. */
@@ -183,6 +189,11 @@ public final class ServingClaim {
 
     public boolean hasPeers() {
         return peers.isCluster();
+    }
+
+    /** Any thread may call it. */
+    public boolean hasBeenHeld() {
+        return hasBeenHeld;
     }
 
     /** True in a cluster until this gateway holds the claim. Any thread may call it. */
@@ -438,11 +449,15 @@ public final class ServingClaim {
     }
 
     private CompletableFuture<Void> takeOver(Version last) {
+        long passedMillis = clock.passedMillis(last.timeMillis());
+        handover.forgetUpTo(passedMillis);
         return inherit(last)
+                .thenCompose(_ -> register.group())
                 .thenComposeAsync(
-                        _ -> {
+                        itsGroup -> {
+                            group = itsGroup;
                             List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER, Note.OTHER_KEYS)
-                                    .forEach(this::spareOwnProducers);
+                                    .forEach(note -> spareOwnProducers(note, passedMillis));
                             return write(last);
                         },
                         thread);
@@ -479,12 +494,10 @@ public final class ServingClaim {
                 thread);
     }
 
-    private void spareOwnProducers(Note note) {
+    private void spareOwnProducers(Note note, long passedMillis) {
         LostRuns known = LostRuns.decode(handover.note(note));
         handover.leaveNote(
-                note,
-                known.alsoSparing(producerIds.peek(), System.currentTimeMillis())
-                        .encode());
+                note, known.alsoSparing(producerIds.peek(), passedMillis).encode());
     }
 
     /**
@@ -568,12 +581,15 @@ public final class ServingClaim {
 
     private CompletableFuture<Void> write(Version last) {
         long startNanos = System.nanoTime();
-        noteUnlessDoubted(last);
+        long passedMillis = clock.passedMillis(last.timeMillis());
+        handover.forgetUpTo(passedMillis);
+        noteUnlessDoubted(last, passedMillis);
         var value =
                 new ClaimHolder(process, socket, key, handover.encode(), false, peers.isCluster() ? peers.own() : null);
         return register.replace(last, value.encode())
                 .thenAcceptAsync(
                         written -> {
+                            clock.onWritten(written.timeMillis(), startNanos);
                             Version before = own;
                             if (before == null) {
                                 term = FIRST_TERM + written.writes();
@@ -598,9 +614,9 @@ public final class ServingClaim {
     }
 
     /** The note stands still from a recovery until its doubt has passed. */
-    private void noteUnlessDoubted(Version last) {
+    private void noteUnlessDoubted(Version last, long nowMillis) {
         LostRuns known = LostRuns.decode(handover.note(Note.RECOVERY));
-        long nowMillis = System.currentTimeMillis();
+
         if (last.recovery() <= known.recovery()
                 && known.hasPassedAt(nowMillis)
                 && LostRuns.decode(handover.note(Note.LOST_TAKEOVER)).hasPassedAt(nowMillis)) {
@@ -626,7 +642,7 @@ public final class ServingClaim {
     }
 
     private Moment now() {
-        return new Moment(System.currentTimeMillis(), producerIds.peek());
+        return new Moment(clock.millis(), producerIds.peek());
     }
 
     /** Nothing waits for the note. A successor that does not find it comes to the same doubt by itself. */
@@ -724,7 +740,7 @@ public final class ServingClaim {
     /** 0 if it is not in doubt. */
     private long doubtedSince(Note note, long producerId, Duration recognisedFor) {
         LostRuns known = LostRuns.decode(handover.note(note));
-        return known.doubts(producerId, recognisedFor, System.currentTimeMillis()) ? known.doubtedSinceMillis() : 0;
+        return known.doubts(producerId, recognisedFor, clock.millis()) ? known.doubtedSinceMillis() : 0;
     }
 
     private ServedElsewhereException refusedBy(ClaimHolder holder) {

@@ -123,7 +123,7 @@ final class EarlierEpoch {
     private CompletableFuture<Reach> reachOf(SharedIds.Id id) {
         Publisher publisher = ids.publisherOf(id);
         return Futures.on(thread, publisher.nextSequence(partition)).thenCompose(next -> {
-            if (System.currentTimeMillis() <= id.expiresAtMillis()) {
+            if (ids.nowMillis() <= id.expiresAtMillis()) {
                 return CompletableFuture.completedFuture(new Reach(next, false));
             }
             return Futures.on(thread, ids.pin(id, partition, BEYOND_ALL, PROBE).send())

@@ -76,7 +76,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.idle = idle;
         this.recoveredLogs = new RecoveredLogs(app, claim, thread, idle);
         this.ids = new SharedIds(app, claim, recoveredLogs.gate, thread, idle);
-        this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis);
+        this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis, ids::nowMillis);
         claim.handover().whenEntriesAreLost(stored::restateAll);
         this.marks = new Marks(
                 app.client().briefRegister("gateway"), app.client().secretFor("gateway-marks"), claim, thread);
@@ -105,8 +105,8 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
                     ? allowed.thenCompose(
                             topic -> loaded.thenApplyAsync(_ -> unlessOverfull(unlessInDoubt(batch, topic)), thread))
                     : CompletableFuture.failedFuture(noRoom());
-            CompletableFuture<List<Receipt>> outcome =
-                    part.conclude(state.publish(batch, ready, part)).exceptionallyCompose(this::failAsTheHolder);
+            CompletableFuture<List<Receipt>> outcome = part.conclude(state.publish(batch, ready, part, ids.nowMillis()))
+                    .exceptionallyCompose(this::failAsTheHolder);
             // The Java client renumbers one partition only, and does not say when it has given a batch
             // up.
             if (batch.sender() != ClientSoftware.JAVA) {
@@ -196,7 +196,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
 
     /** P4: one that may yet send a batch again is never forgotten to make room, as that batch would pass for a new one. */
     private void forgetIdle() {
-        long idleSinceMillis = System.currentTimeMillis() - idle.toMillis();
+        long idleSinceMillis = ids.nowMillis() - idle.toMillis();
         for (Iterator<ProducerState> oldestFirst = states.values().iterator(); oldestFirst.hasNext(); ) {
             ProducerState state = oldestFirst.next();
             if (states.size() < MAX_STATES ? state.isForgotten(idleSinceMillis) : state.isIdle(idleSinceMillis)) {
@@ -219,7 +219,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     public CompletableFuture<Void> storeStamp(TopicPartition partition, Topic topic, IncomingBatch batch) {
         return batch.sender() != ClientSoftware.UNNAMED || app.allows(topic, Right.READ)
                 ? CompletableFuture.completedFuture(null)
-                : claim.handover().setNote(Note.STAMPS, stamps.add(partition, batch, System.currentTimeMillis()));
+                : claim.handover().setNote(Note.STAMPS, stamps.add(partition, batch, ids.nowMillis()));
     }
 
     @Override
@@ -237,7 +237,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         return whenMarksAreKnown()
                 .thenCompose(_ -> hasNoMarks || !marks.hasSpareRoomFor(key)
                         ? CompletableFuture.<Void>completedFuture(null)
-                        : marks.set(key, mark, System.currentTimeMillis() + idle.toMillis()))
+                        : marks.set(key, mark, claim.clock().latestMillis() + idle.toMillis()))
                 .thenRun(() -> run.tries.onWritten(mark));
     }
 
@@ -317,9 +317,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     /** The claim need not be confirmed again: a gateway that has been replaced can begin no run. */
     private CompletableFuture<Void> whenRunsAreInherited() {
         if (inherited.isCompletedExceptionally()) {
-            inherited = asTheHolder()
-                    .thenComposeAsync(_ -> withErrorsForProducers(recoveredLogs.start()), thread)
-                    .thenRunAsync(this::inherit, thread);
+            inherited = asTheHolder().thenRunAsync(this::inherit, thread);
         }
         return inherited;
     }
@@ -342,7 +340,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
                     + " answers for records without a key may have been lost, as any may that a long pause"
                     + " or the end of its connection follows. Give the records keys, or use fewer producers.");
         }
-        return marks.set(key, value, System.currentTimeMillis() + idle.toMillis());
+        return marks.set(key, value, claim.clock().latestMillis() + idle.toMillis());
     }
 
     @Override
@@ -351,6 +349,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     }
 
     private void inherit() {
+        recoveredLogs.start();
         stamps.inherit(claim.handover().note(Note.STAMPS));
         for (StoredRuns.Inherited one : stored.inherit(claim.handover().takeInherited())) {
             ProducerState state = stateOf(one.key());

@@ -23,7 +23,7 @@ import org.tallystick.ledger.log.Limits;
  * One app's producers that are not idempotent. Their batches have no numbers, so the log takes whatever is sent, in that order and as
  * often. Two rules keep the gateway from adding to the copies and the disorder that their retries can bring.
  *
- * <p>A batch that has timed out is not sent. It cannot be withdrawn from the client library, so it waits here until that needs it.
+ * <p>A batch that has timed out, or whose connection has closed, is not sent. It cannot be withdrawn from the client library, so it waits here until that needs it.
  *
  * <p>No batch is sent that may have been on its way when an earlier one for its partition was refused. Its connection is ended, and
  * the client then sends both again, in order.
@@ -42,10 +42,16 @@ final class PlainProducers {
         private final Runnable hangUp;
         private final Map<TopicPartition, Long> refusedAtNanos = new HashMap<>();
         private boolean isEnded;
+        private volatile boolean isClosed;
 
         private Connection(Executor thread, Runnable hangUp) {
             this.order = new StepQueue(thread);
             this.hangUp = hangUp;
+        }
+
+        /** Any thread may call it. */
+        void onClosed() {
+            isClosed = true;
         }
 
         private void end() {
@@ -68,6 +74,11 @@ final class PlainProducers {
             this.partition = partition;
             this.batch = batch;
             this.deadline = deadline;
+        }
+
+        /** Its client has then sent it again, perhaps with later ones behind it. One that wants no answer may just have left. */
+        boolean isGivenUp() {
+            return deadline.hasPassed() || (from.isClosed && !deadline.isNever());
         }
 
         /** A request that is on its way for longer than its timeout has been given up. */
@@ -137,7 +148,7 @@ final class PlainProducers {
     private void sendFrom(Backlog backlog, TopicPartition partition) {
         while (!backlog.waiting.isEmpty() && backlog.hasRoom()) {
             Pending next = backlog.waiting.removeFirst();
-            if (next.from.isEnded || next.deadline.hasPassed() || next.mayOvertake()) {
+            if (next.from.isEnded || next.isGivenUp() || next.mayOvertake()) {
                 drop(next);
             } else {
                 send(backlog, next);

@@ -72,6 +72,7 @@ public final class ProduceHandler {
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
     private final ServingClaim claim;
+    private final ClaimCheck claimCheck;
     private final PlainProducers plain;
 
     private final ScheduledExecutorService thread;
@@ -86,6 +87,7 @@ public final class ProduceHandler {
         this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
         this.plain = new PlainProducers(this::publishPlainly, thread);
         this.claim = claim;
+        this.claimCheck = new ClaimCheck(app, claim);
         this.thread = thread;
         this.producerIdle = producerIdle;
         this.movedKeys = new MovedKeys(producerIdle);
@@ -136,7 +138,7 @@ public final class ProduceHandler {
         private final ScheduledExecutorService itsThread;
         private final PlainProducers.Connection plainOrder;
         private final MovedRetries movedRetries =
-                new MovedRetries(idempotent, lateRequests, movedKeys, thread, producerIdle, System::currentTimeMillis);
+                new MovedRetries(idempotent, lateRequests, movedKeys, thread, producerIdle, claim.clock()::millis);
 
         /** Its batches must reach the publishers as they came. */
         private final StepQueue order;
@@ -243,7 +245,13 @@ public final class ProduceHandler {
             var partition = new TopicPartition(topic, index);
             CompletableFuture<List<Receipt>> receipts = batch.isIdempotent()
                     ? publishOnce(partition, batch, allowed, call, answered)
-                    : plain.publish(plainOrder, partition, batch, call.deadline, allowed, answered);
+                    : plain.publish(
+                            plainOrder,
+                            partition,
+                            batch,
+                            call.deadline,
+                            allowed.thenCompose(its -> claimCheck.confirm(its.groupOf(index), call.deadline)),
+                            answered);
             return receipts.thenApply(logged -> {
                 quorumOf(allowed.resultNow(), index).onHeard();
                 return logged;
@@ -252,6 +260,7 @@ public final class ProduceHandler {
 
         public void close() {
             intake.close();
+            plainOrder.onClosed();
         }
     }
 

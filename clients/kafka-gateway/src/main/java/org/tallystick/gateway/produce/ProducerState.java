@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
@@ -101,6 +102,7 @@ final class ProducerState {
     /** Of the present epoch, if the topic may trim them soon. */
     private RecentBatches recent = new RecentBatches();
 
+    private SoleBatches sole = new SoleBatches();
     private boolean mayTrimSoon;
 
     private @Nullable DoubtedBatches doubted;
@@ -169,7 +171,7 @@ final class ProducerState {
 
     /** Whether it is past sending anything again. Of one that this gateway has never heard from, only its runs tell that. */
     boolean isIdle(long idleSinceMillis) {
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = ids.nowMillis();
         return !isBusy()
                 && (usedAtMillis > 0
                         ? usedAtMillis < idleSinceMillis
@@ -177,7 +179,7 @@ final class ProducerState {
     }
 
     private boolean isForgotten(SequenceRun run) {
-        return System.currentTimeMillis() > ids.forgottenAtMillis(run.id);
+        return ids.nowMillis() > ids.forgottenAtMillis(run.id);
     }
 
     /** Takes a run of an earlier gateway. They come oldest first. */
@@ -209,7 +211,7 @@ final class ProducerState {
      * @param ready fails if the batch must not be sent
      */
     CompletableFuture<List<Receipt>> publish(
-            IncomingBatch batch, CompletableFuture<Topic> ready, WholeRequest.Part part) {
+            IncomingBatch batch, CompletableFuture<Topic> ready, WholeRequest.Part part, long nowMillis) {
         if (isOfAnEarlierEpoch(batch)) {
             return CompletableFuture.failedFuture(
                     new InvalidProducerEpochException("The producer has gone on to a later epoch."));
@@ -221,13 +223,13 @@ final class ProducerState {
         } else {
             firstSeen().onAnother(batch);
         }
-        long nowMillis = System.currentTimeMillis();
         usedAtMillis = nowMillis;
         if (ready.isCompletedExceptionally()) {
             // It may have been refused for lack of memory, so it must not wait for its turn.
             return ready.thenApply(_ -> List.of());
         }
         unanswered++;
+        long arrivedAtNanos = System.nanoTime();
         return order.then(() -> Futures.on(thread, ready)
                         .thenCompose(topic -> endRunsIfAbandoned(batch)
                                 .thenCompose(_ -> part.whenItMayBeSent(() -> areNumbersUsed(batch)))
@@ -238,7 +240,7 @@ final class ProducerState {
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
                     unanswered--;
-                    usedAtMillis = System.currentTimeMillis();
+                    usedAtMillis = nowMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedAtNanos);
                 });
     }
 
@@ -312,6 +314,7 @@ final class ProducerState {
                     largestBatchBytes = 0;
                 }
                 recent = new RecentBatches();
+                sole = new SoleBatches();
                 loggedAsNewAtMillis = 0;
                 runs.clear();
                 epoch = batch.epoch();
@@ -343,7 +346,7 @@ final class ProducerState {
     private boolean goesOnFromFirstSeen(IncomingBatch batch) {
         return batch.epoch() > epoch
                 ? !isKnown()
-                : nextPosition < 0 && (isForgotten(runs.getLast()) || SharedIds.isLongExpired(runs.getLast().id));
+                : nextPosition < 0 && (isForgotten(runs.getLast()) || ids.isLongExpired(runs.getLast().id));
     }
 
     private boolean isKnown() {
@@ -467,7 +470,7 @@ final class ProducerState {
                 || run.isCertain()
                 || position != nextPosition
                 || run.wasSentLate(position)
-                || !SharedIds.isLongExpired(run.id)) {
+                || !ids.isLongExpired(run.id)) {
             return CompletableFuture.completedFuture(null);
         }
         return ids.isTrimmedPastExpiry(run.id, partition).thenAccept(isTrimmed -> {
@@ -583,7 +586,7 @@ final class ProducerState {
                         run.onLogAsked(next);
                     });
         }
-        if (run.isOpen() && !run.isCertain() && ids.isPastHalfLife(run.id) && !SharedIds.isLongExpired(run.id)) {
+        if (run.isOpen() && !run.isCertain() && ids.isPastHalfLife(run.id) && !ids.isLongExpired(run.id)) {
             // P4: the next gateway must know that this batch can come again after the ID has expired.
             long lateUpTo = run.onSendingLate(end);
             if (lateUpTo > 0) {
@@ -670,9 +673,13 @@ final class ProducerState {
         largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
         boolean mayBeAnothers = mayBeAnothers(run, position, batch);
         long arrivalMillis = arrivedAtMillis;
-        long newAtMillis = position >= run.sentUpTo() ? System.currentTimeMillis() : 0;
+        long newAtMillis = position >= run.sentUpTo() ? ids.nowMillis() : 0;
         long end = position + to - from;
         run.tries.onSending(position, end, hash);
+        // The callers judge a contested run's numbers, and the run's tries those of a client without a name.
+        SoleBatches.Try attempt = run.isContested() || batch.sender() == ClientSoftware.UNNAMED
+                ? null
+                : sole.onSending(position, pinned.contents(), mayTrimSoon, run.isUnusedFrom(position));
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(
                         outcome -> {
@@ -709,6 +716,9 @@ final class ProducerState {
                         boolean mayBeLostTry = isTrimmed
                                 && batch.sender() == ClientSoftware.UNNAMED
                                 && stored.mayHaveLostTriesOf(producerId);
+                        if (attempt != null) {
+                            attempt.onNumbersLogged(isTrimmed, batch.sender());
+                        }
                         if (mayBeLostTry) {
                             run.tries.forget();
                         }

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
@@ -76,9 +75,8 @@ final class RecoveredLogs implements RecoveryGate.Holder {
     }
 
     /** Call it once the claim is confirmed. */
-    CompletableFuture<Void> start() {
-        return Futures.on(thread, claim.group())
-                .thenAccept(group -> gate.guard(group, claim.stoppingAfterALoss() == null ? claim.recovery() : 0));
+    void start() {
+        gate.guard(claim.group(), claim.stoppingAfterALoss() == null ? claim.recovery() : 0);
     }
 
     @Override
@@ -137,7 +135,7 @@ final class RecoveredLogs implements RecoveryGate.Holder {
                     .execute(() -> {
                         isCleanUpDue = false;
                         List.copyOf(searches.keySet()).forEach(this::forget);
-                        gate.forgetExpired();
+                        gate.forgetExpired(claim.clock().millis());
                     });
         }
     }

@@ -89,8 +89,8 @@ final class RecoveryGate implements RecoveryLimit {
                 .thenApply(found -> found.isPresent() && !found.get().wouldBeDoubledBy(sent.records));
     }
 
-    void forgetExpired() {
-        awaited.removeIf(sent -> SharedIds.isLongExpired(sent.records.id()));
+    void forgetExpired(long nowMillis) {
+        awaited.removeIf(sent -> sent.records.id().isLongExpiredAt(nowMillis));
     }
 
     /** Call it for records that are sent because a search allows that. The library keeps sending those whose outcome is unknown. */

@@ -104,6 +104,11 @@ final class SequenceRun {
         return isOwn && !hasFailed;
     }
 
+    /** Whether no gateway has sent anything under it from this position on. */
+    boolean isUnusedFrom(long position) {
+        return isOwn && position >= sentUpTo;
+    }
+
     /** Whether its numbers may hold another producer's records, if the last writes of an earlier gateway are lost. */
     boolean mayHaveEndedUnseen() {
         return (isOpen() || wasOpenHere) && !isBegunHere && !keepsItsId;

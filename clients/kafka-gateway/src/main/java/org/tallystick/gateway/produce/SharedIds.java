@@ -57,7 +57,12 @@ final class SharedIds {
     /** The client library uses up a session at each refusal. */
     private static final long SESSIONS_PER_TERM = 1 << 20;
 
-    record Id(long instance, long expiresAtMillis) {}
+    record Id(long instance, long expiresAtMillis) {
+        /** No member's clock can still take it for valid. */
+        boolean isLongExpiredAt(long nowMillis) {
+            return nowMillis > expiresAtMillis + RowRemoval.GRACE_MILLIS;
+        }
+    }
 
     /** One ID in one partition. */
     private final class Slot {
@@ -117,8 +122,12 @@ final class SharedIds {
         this.halfLifeMillis = halfLife.toMillis();
     }
 
+    long nowMillis() {
+        return claim.clock().millis();
+    }
+
     boolean isPastHalfLife(Id id) {
-        return System.currentTimeMillis() > id.expiresAtMillis - halfLifeMillis;
+        return nowMillis() > id.expiresAtMillis - halfLifeMillis;
     }
 
     /** A successor may send under an ID until it expires, and such a batch too must be recognised when it comes again. */
@@ -146,9 +155,8 @@ final class SharedIds {
         return retention.bytes() < Retention.UNLIMITED || retention.millis() <= 3 * halfLifeMillis;
     }
 
-    /** No member's clock can still take it for valid. */
-    static boolean isLongExpired(Id id) {
-        return System.currentTimeMillis() > id.expiresAtMillis + RowRemoval.GRACE_MILLIS;
+    boolean isLongExpired(Id id) {
+        return id.isLongExpiredAt(nowMillis());
     }
 
     /**
@@ -286,7 +294,7 @@ final class SharedIds {
     }
 
     private void onCertifiedTime(TopicPartition partition, long timeMillis) {
-        if (timeMillis > System.currentTimeMillis() && timeMillis >= firstIn(partition).expiresAtMillis) {
+        if (timeMillis > nowMillis() && timeMillis >= firstIn(partition).expiresAtMillis) {
             startAfresh(partition, newIdAt(timeMillis));
         }
     }
@@ -301,7 +309,7 @@ final class SharedIds {
     }
 
     private void renew() {
-        long now = System.currentTimeMillis();
+        long now = nowMillis();
         first = newIdAt(now);
         // An ID that is dated ahead keeps its row until true time has caught up, so it is not replaced before then.
         slots.values().removeIf(all -> isPastHalfLife(all.getFirst().id));

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
@@ -45,6 +46,7 @@ final class StoredRuns {
 
     private final BiFunction<byte[], Long, CompletableFuture<Void>> log;
     private final ToLongFunction<SharedIds.Id> keepUntilMillis;
+    private final LongSupplier clockMillis;
 
     /** In the order of their first entries. */
     private final SequencedMap<Pair, Stored> byProducer = new LinkedHashMap<>();
@@ -52,7 +54,11 @@ final class StoredRuns {
     private long entries;
 
     /** @param log appends like {@link HandoverLog#append} */
-    StoredRuns(BiFunction<byte[], Long, CompletableFuture<Void>> log, ToLongFunction<SharedIds.Id> keepUntilMillis) {
+    StoredRuns(
+            BiFunction<byte[], Long, CompletableFuture<Void>> log,
+            ToLongFunction<SharedIds.Id> keepUntilMillis,
+            LongSupplier clockMillis) {
+        this.clockMillis = clockMillis;
         this.log = log;
         this.keepUntilMillis = keepUntilMillis;
     }
@@ -106,7 +112,7 @@ final class StoredRuns {
                 .mapToLong(run -> keepUntilMillis.applyAsLong(run.id))
                 .max()
                 .orElseThrow();
-        if (untilMillis < System.currentTimeMillis()) {
+        if (untilMillis < clockMillis.getAsLong()) {
             return;
         }
         ByteWriter out = begin(key, stored.epoch, true);

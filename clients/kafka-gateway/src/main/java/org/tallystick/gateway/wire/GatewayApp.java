@@ -5,9 +5,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +29,6 @@ public final class GatewayApp {
     public static final long CLOCKS_APART_MILLIS = 60_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(GatewayApp.class);
-    private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final long REFRESH_WAIT_MILLIS = 500;
 
     private final TallyClient client;
     private final String member;
@@ -40,15 +38,11 @@ public final class GatewayApp {
     /** The common names whose refusal is in the gateway's log. */
     private final Set<String> reported = ConcurrentHashMap.newKeySet();
 
-    /** The client keeps a topic as it first found it, while members may change its access or delete it. */
-    private final Map<String, Topic> latest = new ConcurrentHashMap<>();
+    private final KnownTopics topics;
 
     private final Map<Integer, QuorumContact> contactsByGroup = new ConcurrentHashMap<>();
 
     private final Map<Integer, QuorumCheck> quorumsByGroup = new ConcurrentHashMap<>();
-
-    private volatile long refreshedAtNanos = System.nanoTime();
-    private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
 
     private CompletableFuture<?> askingIfRevoked = CompletableFuture.completedFuture(null);
     private final CompletableFuture<ClientException> revoked = new CompletableFuture<>();
@@ -62,6 +56,7 @@ public final class GatewayApp {
         this.client = client;
         this.member = member;
         this.id = id;
+        this.topics = new KnownTopics(client);
     }
 
     public TallyClient client() {
@@ -129,25 +124,19 @@ public final class GatewayApp {
         if (topic == null || !Names.isValid(topic)) {
             return CompletableFuture.failedFuture(invalidName());
         }
-        var _ = refreshIfDue();
-        Topic known = latest.get(topic);
-        return (known != null
-                        ? CompletableFuture.completedFuture(known)
-                        : client.topic(topic).thenApply(found -> latest.computeIfAbsent(topic, _ -> found)))
-                .thenApply(found -> {
-                    if (found.isDeleted()) {
-                        throw new UnknownTopicOrPartitionException("The members have deleted " + topic + ".");
-                    }
-                    if (!policy.serves(found, member)) {
-                        throw notListed(found);
-                    }
-                    return found;
-                });
+        return topics.find(topic).thenApply(found -> {
+            if (found.isDeleted()) {
+                throw new UnknownTopicOrPartitionException("The members have deleted " + topic + ".");
+            }
+            if (!policy.serves(found, member)) {
+                throw notListed(found);
+            }
+            return found;
+        });
     }
 
-    @Nullable
-    Topic knownTopic(String topic) {
-        return latest.get(topic);
+    public KnownTopics topics() {
+        return topics;
     }
 
     public static InvalidTopicException invalidName() {
@@ -169,7 +158,7 @@ public final class GatewayApp {
     /** Like {@link #topic}, but it also fails if the app may neither read it nor publish to it. */
     public CompletableFuture<Topic> usableTopic(@Nullable String topic) {
         Predicate<Topic> isUsable = found -> allows(found, Right.READ) || allows(found, Right.PUBLISH);
-        return refreshedUnless(isUsable, topic).thenApply(found -> {
+        return lookAgainUnless(isUsable, topic).thenCompose(_ -> topic(topic)).thenApply(found -> {
             if (!isUsable.test(found)) {
                 throw forbidden("use", Right.READ, found);
             }
@@ -177,9 +166,9 @@ public final class GatewayApp {
         });
     }
 
-    /** Whether a list of all topics has it. A consumer's pattern is matched against that list, and one unreadable match stops the consumer. */
+    /** Whether a list of all topics has it. A consumer's pattern is matched against that list, and one unreadable match stops the consumer. librdkafka matches internal topics too, so the registers are left out. */
     public boolean lists(Topic topic) {
-        return policy.serves(topic, member) && allows(topic, Right.READ);
+        return policy.serves(topic, member) && allows(topic, Right.READ) && !keepsRegistersIn(topic.name());
     }
 
     /** Whether it will do for an app that has asked for an encrypted topic of that name. */
@@ -187,43 +176,15 @@ public final class GatewayApp {
         return topic.isEncrypted() && policy.expectsOwnerOf(topic, member);
     }
 
-    private CompletableFuture<Topic> refreshedUnless(Predicate<Topic> suffices, @Nullable String topic) {
+    /** Completes with false if the topic did not suffice, and no quorum has said how it is now. */
+    private CompletableFuture<Boolean> lookAgainUnless(Predicate<Topic> suffices, @Nullable String topic) {
         return topic(topic)
-                .thenCompose(found -> suffices.test(found)
-                        ? CompletableFuture.completedFuture(found)
-                        : refresh().thenCompose(_ -> topic(topic)));
+                .thenCompose(found -> suffices.test(found) ? CompletableFuture.completedFuture(true) : topics.look());
     }
 
     private TopicAuthorizationException forbidden(String verb, Right right, Topic topic) {
         return new TopicAuthorizationException(name() + " may not " + verb + " the topic '" + topic.name() + "'. "
                 + topic.howToGet(right, "A quorum of members"));
-    }
-
-    public void onGrown(Topic topic) {
-        latest.merge(
-                topic.name(), topic, (known, grown) -> grown.partitionCount() > known.partitionCount() ? grown : known);
-    }
-
-    /** Completes when the topics have been looked up again, if that was due, and after half a second at the latest. */
-    public CompletableFuture<?> refreshIfDue() {
-        return System.nanoTime() - refreshedAtNanos > REFRESH_NANOS
-                ? refresh().copy().completeOnTimeout(null, REFRESH_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                : CompletableFuture.completedFuture(null);
-    }
-
-    /** Never fails: without a quorum, what is known stands. */
-    private synchronized CompletableFuture<?> refresh() {
-        refreshedAtNanos = System.nanoTime();
-        if (refreshing.isDone()) {
-            refreshing = client.governance()
-                    .readProven(catalog -> {
-                        latest.replaceAll(
-                                (topic, known) -> catalog.everCreated(topic).orElse(known));
-                        return latest.size();
-                    })
-                    .exceptionally(_ -> null);
-        }
-        return refreshing;
     }
 
     /**
@@ -234,8 +195,12 @@ public final class GatewayApp {
         if (revoked.isDone()) {
             return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked.resultNow()));
         }
-        return refreshedUnless(found -> allows(found, right) && index < found.partitionCount(), topic)
-                .thenApply(found -> {
+        return lookAgainUnless(found -> allows(found, right) && index < found.partitionCount(), topic)
+                .thenCompose(isCertain -> topic(topic).thenApply(found -> {
+                    if (index >= found.partitionCount() && !isCertain) {
+                        throw new NotLeaderOrFollowerException("Too few members answer to tell whether " + topic
+                                + " has gained a partition " + index + ".");
+                    }
                     if (index < 0 || index >= found.partitionCount()) {
                         throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
                     }
@@ -243,7 +208,7 @@ public final class GatewayApp {
                         throw forbidden(right.verb(), right, found);
                     }
                     return new TopicPartition(found.name(), index);
-                });
+                }));
     }
 
     public boolean allows(Topic topic, Right right) {

@@ -33,7 +33,7 @@ public final class GroupWaits {
     /** For the group of a partition, if the app has looked its topic up. */
     public <T> CompletableFuture<T> unlessSilent(
             String topic, int partition, CompletableFuture<T> work, Supplier<ApiException> error) {
-        Topic known = app.knownTopic(topic);
+        Topic known = app.topics().get(topic);
         return known == null || partition < 0 || partition >= known.partitionCount()
                 ? work
                 : unlessSilent(known.groupOf(partition), work, error);

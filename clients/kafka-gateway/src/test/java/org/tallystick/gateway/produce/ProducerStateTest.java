@@ -37,7 +37,7 @@ class ProducerStateTest {
         var batch = new IncomingBatch(7, (short) epoch, 0, List.of(record), 1);
         var alone = new WholeRequest();
         CompletableFuture<List<Receipt>> receipts =
-                alone.add(producer.partition, batch, part -> producer.publish(batch, ready, part));
+                alone.add(producer.partition, batch, part -> producer.publish(batch, ready, part, 1));
         alone.end(Runnable::run, () -> false);
         return receipts;
     }

@@ -37,7 +37,8 @@ class StoredRunsTest {
                     }
                     return CompletableFuture.completedFuture(null);
                 },
-                _ -> Long.MAX_VALUE);
+                _ -> Long.MAX_VALUE,
+                System::currentTimeMillis);
     }
 
     @Test

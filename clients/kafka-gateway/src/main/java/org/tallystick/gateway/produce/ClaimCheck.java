@@ -1,0 +1,64 @@
+package org.tallystick.gateway.produce;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+
+/**
+ * P2: keeps a gateway that has been replaced from sending batches without sequence numbers. They may have lain in its sockets for any
+ * time, while their producers sent them again to its successor, and later ones too. Thread-safe.
+ */
+final class ClaimCheck {
+    /** Enough for a gateway that has woken to probe its peers, and to find which of its connections are closed. */
+    private static final long OTHER_GROUP_WAIT_MILLIS = 1000;
+
+    private final GatewayApp app;
+    private final ServingClaim claim;
+
+    ClaimCheck(GatewayApp app, ServingClaim claim) {
+        this.app = app;
+        this.claim = claim;
+    }
+
+    /** Completes if a batch that has arrived may be sent to that group of nodes, and fails with the error for its producer if not. */
+    CompletableFuture<Void> confirm(int group, Deadline deadline) {
+        if (!claim.hasBeenHeld()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return claim.group() == group ? confirm(deadline) : confirmUnlessItsGroupIsDown();
+    }
+
+    /** A batch that wants no answer is kept through an outage, as nobody would send it again. */
+    private CompletableFuture<Void> confirm(Deadline deadline) {
+        return claim.confirmed()
+                .exceptionallyCompose(
+                        error -> KafkaErrors.is(Failure.UNAVAILABLE, error) && !isOver() && !deadline.hasPassed()
+                                ? confirm(deadline)
+                                : CompletableFuture.failedFuture(notSent()));
+    }
+
+    /** P8: an outage of the claim's group, in which no gateway can take over, must not stop the other groups. */
+    private CompletableFuture<Void> confirmUnlessItsGroupIsDown() {
+        return claim.confirmed()
+                .copy()
+                .orTimeout(OTHER_GROUP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> {
+                    if (isOver() || claim.isCutOff()) {
+                        throw notSent();
+                    }
+                    return null;
+                });
+    }
+
+    private boolean isOver() {
+        return claim.lost().isDone() || app.revoked().isDone();
+    }
+
+    private static NotLeaderOrFollowerException notSent() {
+        return new NotLeaderOrFollowerException("This gateway may no longer serve the app, so the batch was not sent.");
+    }
+}

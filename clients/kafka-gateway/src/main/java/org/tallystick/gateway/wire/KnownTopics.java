@@ -1,0 +1,148 @@
+package org.tallystick.gateway.wire;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+
+/**
+ * The topics that one app's clients have named. The client library keeps a topic as it first found it, while the members may grow it,
+ * change its access or delete it.
+ *
+ * <p>P1, P2: a Kafka client that is told of fewer partitions than before sends keys to the wrong ones, and may use its sequence numbers
+ * again. It may have its count from another gateway. So only a <i>look</i> at the governance log that began after its request, and that a
+ * quorum has answered, shows a count to be high enough. Thread-safe.
+ */
+public final class KnownTopics {
+    /** A connection's answers go out in order, so a longer wait for group 0 would hold up the partitions of other groups. */
+    private static final long PATIENCE_MILLIS = 1500;
+
+    private final TallyClient client;
+    private final Map<String, Topic> byName = new ConcurrentHashMap<>();
+
+    /** A topic is first found on one member's word, which may be from before a growth. */
+    private final Map<String, CompletableFuture<Boolean>> firstConfirmations = new ConcurrentHashMap<>();
+
+    private boolean isLooking;
+
+    /** Completes with the look after the one that is under way. Null if nobody waits for that. */
+    private @Nullable CompletableFuture<Boolean> nextLook;
+
+    /** From when a caller has waited in vain until a quorum answers. */
+    private volatile boolean isInOutage;
+
+    KnownTopics(TallyClient client) {
+        this.client = client;
+    }
+
+    @Nullable
+    Topic get(String name) {
+        return byName.get(name);
+    }
+
+    CompletableFuture<Topic> find(String name) {
+        CompletableFuture<Boolean> known = firstConfirmations.get(name);
+        return (known != null ? known : client.topic(name).thenCompose(this::add)).thenApply(_ -> byName.get(name));
+    }
+
+    private CompletableFuture<Boolean> add(Topic found) {
+        learn(found);
+        CompletableFuture<Boolean> confirmation = confirm();
+        firstConfirmations.putIfAbsent(found.name(), confirmation);
+        return confirmation;
+    }
+
+    /** Takes a copy of any age, if that has more partitions than the known one. */
+    public void learn(Topic copy) {
+        byName.merge(copy.name(), copy, KnownTopics::unlessSmaller);
+    }
+
+    /** That copy, or the known one if it has more partitions. */
+    public Topic atLeastAsKnown(Topic copy) {
+        return unlessSmaller(copy, byName.getOrDefault(copy.name(), copy));
+    }
+
+    private static Topic unlessSmaller(Topic preferred, Topic other) {
+        return preferred.partitionCount() < other.partitionCount() ? other : preferred;
+    }
+
+    /** Like {@link #look}, but it waits only briefly, and in an outage only once. */
+    public CompletableFuture<Boolean> confirm() {
+        CompletableFuture<Boolean> look = look();
+        if (isInOutage) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return look.copy()
+                .completeOnTimeout(false, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApply(isConfirmed -> {
+                    isInOutage = !isConfirmed;
+                    return isConfirmed;
+                });
+    }
+
+    /** Call it every few seconds, so that an outage finds no old copy even where no client has asked for long. */
+    public void keepUp() {
+        if (isInOutage || !byName.isEmpty()) {
+            var _ = look();
+        }
+    }
+
+    /** Completes with whether a quorum has answered a look that began after this call. It never fails. */
+    CompletableFuture<Boolean> look() {
+        CompletableFuture<Boolean> awaited;
+        synchronized (this) {
+            awaited = nextLook == null ? new CompletableFuture<>() : nextLook;
+            nextLook = awaited;
+        }
+        lookIfAwaited();
+        return awaited;
+    }
+
+    private void lookIfAwaited() {
+        CompletableFuture<Boolean> awaited;
+        synchronized (this) {
+            awaited = nextLook;
+            if (isLooking || awaited == null) {
+                return;
+            }
+            isLooking = true;
+            nextLook = null;
+        }
+        var _ = Futures.attempt(this::readTheLog).exceptionally(_ -> false).thenAccept(isConfirmed -> {
+            synchronized (this) {
+                isLooking = false;
+            }
+            if (isConfirmed) {
+                isInOutage = false;
+            }
+            awaited.complete(isConfirmed);
+            lookIfAwaited();
+        });
+    }
+
+    /** Only a quorum can take partitions away, by showing that a recovery has lost a growth. */
+    private CompletableFuture<Boolean> readTheLog() {
+        return client.governance().read(this::copiesIn).thenCompose(read -> {
+            if (!read.possiblyStale()) {
+                read.value().forEach(topic -> byName.put(topic.name(), topic));
+                return CompletableFuture.completedFuture(true);
+            }
+            // That log may rest on retired keys alone.
+            return client.governance().readProven(this::copiesIn).thenApply(copies -> {
+                copies.forEach(copy -> byName.merge(copy.name(), copy, (known, _) -> unlessSmaller(copy, known)));
+                return false;
+            });
+        });
+    }
+
+    private List<Topic> copiesIn(Catalog catalog) {
+        return byName.keySet().stream()
+                .flatMap(name -> catalog.everCreated(name).stream())
+                .toList();
+    }
+}

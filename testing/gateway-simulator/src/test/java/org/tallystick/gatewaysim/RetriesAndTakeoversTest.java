@@ -1,0 +1,93 @@
+package org.tallystick.gatewaysim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.tallystick.gateway.wire.ClientSoftware;
+
+/** P1, P2 and P4 for batches that come again, or late. */
+class RetriesAndTakeoversTest extends Story {
+    @Test
+    void newRecordsUnderTrimmedNumbersAreNotAcknowledgedThoughARetryIs() {
+        SimulatedGateway gateway = startGateway(0);
+        logAndTrim(gateway, "first");
+
+        assertThat(produce(gateway, batch(7, 0, 0, "first"))).isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, batch(7, 0, 0, "second"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(produce(gateway, ClientSoftware.JAVA, batch(7, 0, 0, "second")))
+                .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+
+        assertThat(produce(gateway, batch(7, 1, 0, "third"))).isEqualTo(Errors.NONE);
+        assertThat(log()).containsExactly("first", "third");
+    }
+
+    @Test
+    void norDoesASuccessorAcknowledgeThem() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        logAndTrim(holder, "first");
+
+        holder.kill();
+
+        assertThat(produce(standby, batch(7, 0, 0, "second"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    }
+
+    private void logAndTrim(SimulatedGateway gateway, String value) {
+        createTopic(gateway, 1, Duration.ofSeconds(10));
+        assertThat(produce(gateway, batch(7, 0, 0, value))).isEqualTo(Errors.NONE);
+        exchange.runUntilExpired(exchange.context().checker().placedTopic(TOPIC).orElseThrow());
+        pass(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void aStandbyWhoseClockIsDaysAheadRecognisesARetryAndGoesOn() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1, Duration.ofDays(3));
+        logFirst(holder);
+
+        holder.kill();
+
+        assertThatFirstIsRecognisedBy(standby);
+    }
+
+    @Test
+    void soDoesAGatewayWhoseClockLeapsWhileItRuns() {
+        SimulatedGateway gateway = startGateway(0);
+        logFirst(gateway);
+
+        gateway.dateErrorMillis = Duration.ofDays(3).toMillis();
+
+        assertThatFirstIsRecognisedBy(gateway);
+    }
+
+    private void logFirst(SimulatedGateway gateway) {
+        createTopic(gateway, 1, Duration.ofDays(7));
+        assertThat(produce(gateway, batch(7, 0, 0, "first"))).isEqualTo(Errors.NONE);
+    }
+
+    private void assertThatFirstIsRecognisedBy(SimulatedGateway gateway) {
+        assertThat(produce(gateway, batch(7, 0, 0, "first"))).isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, batch(7, 0, 1, "second"))).isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, batch(8, 0, 0, "another's"))).isEqualTo(Errors.NONE);
+        assertThat(log()).containsExactly("first", "second", "another's");
+    }
+
+    @Test
+    void aReplacedGatewayDoesNotLogWhatLayInItsSockets() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 1, Duration.ofDays(1));
+        assertThat(produce(holder, plainBatch("1"))).isEqualTo(Errors.NONE);
+        holder.isFrozen = true;
+        var _ = ask(holder, plainBatch("2"), 9);
+        assertThat(produce(standby, plainBatch("2"))).isEqualTo(Errors.NONE);
+        assertThat(produce(standby, plainBatch("3"))).isEqualTo(Errors.NONE);
+
+        holder.isFrozen = false;
+        pass(Duration.ofSeconds(10));
+
+        assertThat(log()).containsExactly("1", "2", "3");
+    }
+}

@@ -1,0 +1,100 @@
+package org.tallystick.gatewaysim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** What the gateways of a cluster tell clients about topics. */
+class TopicsAsToldTest extends Story {
+    @Test
+    void clientsThatAskAStandbyTogetherJustAfterAGrowthAllGetTheNewCount() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 2, Duration.ofDays(1));
+        assertThat(told(askAboutTheTopic(standby)).partitions()).hasSize(2);
+
+        grow(holder, 4);
+
+        assertThat(List.of(askAboutTheTopic(standby), askAboutTheTopic(standby)))
+                .allSatisfy(answer -> assertThat(told(answer).partitions()).hasSize(4));
+    }
+
+    @Test
+    void inAnOutageTheHolderGivesTheCountOfAGrowthThatNobodyHasAskedItAbout() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 2, Duration.ofDays(1));
+        assertThat(told(askAboutTheTopic(holder)).partitions()).hasSize(2);
+        grow(standby, 4);
+        pass(Duration.ofSeconds(9));
+
+        exchange.cutPowerEverywhere();
+
+        assertThat(told(askAboutTheTopic(holder)).partitions()).hasSize(4);
+    }
+
+    @Test
+    void aStandbyThatIsCutOffGivesNoCountAndSoonNamesTheHolder() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 2, Duration.ofDays(1));
+        standby.cutOff();
+
+        CompletableFuture<ApiMessage> answer = askAboutTheTopic(standby);
+        pass(Duration.ofSeconds(2));
+
+        assertThat(answer).isCompleted();
+        assertThat(told(answer).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+        MetadataResponseData cluster = await(answer);
+        assertThat(cluster.brokers().find(cluster.controllerId()).host()).isEqualTo(holder.toString());
+    }
+
+    @Test
+    void theListOfAllTopicsLeavesOutTheRegisters() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+
+        MetadataResponseData all = await(askForAllTopics(gateway));
+
+        assertThat(all.topics()).map(MetadataResponseTopic::name).containsExactly(TOPIC);
+    }
+
+    @Test
+    void aGatewayThatReachesNoMemberDoesNotSayThatThereAreNoTopics() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+        gateway.cutOff();
+
+        CompletableFuture<ApiMessage> answer = askForAllTopics(gateway);
+        pass(Duration.ofSeconds(45));
+
+        assertThat(answer).as("its connection is closed").isCompletedExceptionally();
+    }
+
+    private static CompletableFuture<ApiMessage> askForAllTopics(SimulatedGateway gateway) {
+        return ask(gateway, new MetadataRequestData().setTopics(null), 12);
+    }
+
+    private MetadataResponseTopic told(CompletableFuture<ApiMessage> answer) {
+        return this.<MetadataResponseData>await(answer).topics().find(TOPIC);
+    }
+
+    private void grow(SimulatedGateway gateway, int count) {
+        var request = new CreatePartitionsRequestData().setTimeoutMs(30_000);
+        request.topics()
+                .add(new CreatePartitionsTopic().setName(TOPIC).setCount(count).setAssignments(null));
+        CreatePartitionsResponseData answer = await(ask(gateway, request, 3));
+        assertThat(answer.results().getFirst().errorCode()).isZero();
+    }
+}
