@@ -1,5 +1,10 @@
 package org.tallystick.client.engine;
 
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.ledger.governance.GrowTopic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -458,6 +463,23 @@ class EncryptedTopicTest {
         assertThat(exchange.await(publisher.send(OutgoingMessage.ofText(early.name(), "secret")))
                         .isSealed())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 40})
+    void messagesThatWaitForAnAddedPartitionAndThenForTheLeaseKeepTheirOrder(int cutSeconds) {
+        send("before");
+        exchange.runFor(55_000);
+        owner.engine.disconnect();
+        exchange.await(courier.engine.growTopic(new GrowTopic(TOPIC, 17)));
+        var sent = new ArrayList<CompletableFuture<Receipt>>();
+        for (int second = 0; second < cutSeconds; second++) {
+            sent.add(publisher.send(text("second " + second).withPartition(16)));
+            exchange.runFor(1_000);
+        }
+        owner.engine.reconnect();
+
+        assertThat(sent.stream().map(receipt -> exchange.await(receipt).offset()).toList()).isSorted();
     }
 
     private void setReaders(AppSet readers) {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.governance.Topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -261,17 +262,21 @@ public final class ScriptedExchange {
         follows &= header.previousSession() == SliceHeader.ANY_SESSION
                 || (last != null && header.previousSession() == last.session());
         if (follows && isOrdering) {
-            int topics = log.catalog.topics().size();
+            int partitions = partitionCount();
             var slices = new ArrayList<>(cuttingIn);
             cuttingIn.clear();
             slices.add(slice);
             CertifiedRange range = log.append(slices, wallMillis());
             nodes.forEach(node -> node.onCertified(range));
-            if (statesPlacements && log.catalog.topics().size() > topics) {
+            if (statesPlacements && partitionCount() > partitions) {
                 statePlacements();
             }
         }
         return follows && isOrdering;
+    }
+
+    private int partitionCount() {
+        return log.catalog.topics().stream().mapToInt(log.catalog::plannedPartitionCount).sum();
     }
 
     boolean isSignedForLastRecovery(Slice slice) {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.metadata;
 
+import org.tallystick.client.model.Failure;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -66,11 +67,13 @@ public final class GrowthWatch {
     /** Somebody waits for a topic to have a partition. Two waits are never the same one. */
     private static final class Wait {
         final int index;
+ final boolean hasDeadline;
         final Consumer<TopicLayout> found;
         final Consumer<ClientException> failed;
 
-        Wait(int index, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        Wait(int index, boolean hasDeadline, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
             this.index = index;
+ this.hasDeadline = hasDeadline;
             this.found = found;
             this.failed = failed;
         }
@@ -222,12 +225,23 @@ public final class GrowthWatch {
     /**
      * For a partition beyond those that the client knows. It fails once a quorum of group 0 has shown that the topic does not have it.
      * {@code found} is called at the moment when the client learns of the partition, so no later use of it comes first.
+     * It also fails if no quorum answers in the time that a request may take.
+     */
+    void awaitPartition(String topic, int index, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        await(topic, new Wait(index, true, found, failed));
+    }
+
+    /**
+     * Like {@link #awaitPartition}, but it outlasts any outage.
      *
      * @return ends the wait, and tells whether it was still open
      */
-    public BooleanSupplier awaitPartition(
+    public BooleanSupplier awaitPartitionWithoutDeadline(
             String topic, int index, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
-        var wait = new Wait(index, found, failed);
+        return await(topic, new Wait(index, false, found, failed));
+    }
+
+    private BooleanSupplier await(String topic, Wait wait) {
         boolean isFirst = !waits.containsKey(topic);
         Set<Wait> waiting = waits.computeIfAbsent(topic, any -> new LinkedHashSet<>());
         waiting.add(wait);
@@ -243,8 +257,9 @@ public final class GrowthWatch {
         int before = lastPlacedAt(topic);
         Consumer<@Nullable IntFunction<ClientException>> end = errorFor -> {
             for (Wait wait : covered) {
-                if (errorFor != null && waiting.remove(wait)) {
-                    wait.failed.accept(errorFor.apply(wait.index));
+                ClientException error = errorFor == null ? null : errorFor.apply(wait.index);
+                if (error != null && (wait.hasDeadline || error.failure() != Failure.UNAVAILABLE) && waiting.remove(wait)) {
+                    wait.failed.accept(error);
                 }
             }
             if (waiting.isEmpty()) {

@@ -30,6 +30,10 @@ public final class PendingMessage extends OutgoingRecord {
     final byte @Nullable [] key;
 
     final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+
+    /** Its place among all that its publisher has been given. */
+    long ordinal;
+
     long acceptedAtMicros;
     long loggedAtHeight;
     long loggedInRecovery;

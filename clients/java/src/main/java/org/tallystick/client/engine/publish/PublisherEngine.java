@@ -1,5 +1,8 @@
 package org.tallystick.client.engine.publish;
 
+import java.util.Queue;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
@@ -49,7 +52,10 @@ public final class PublisherEngine {
     private final SliceSigner signer;
     private final SendResults results;
     private final Map<Integer, Sender> sendersByGroup = new TreeMap<>();
-    private final Map<String, Deque<PendingMessage>> awaitingTopic = new TreeMap<>();
+
+    /** P2: each is in the order of sending, also for a message that comes back to it after waiting for its partition. */
+    private final Map<String, Queue<PendingMessage>> awaitingTopic = new TreeMap<>();
+
     private final Set<PendingMessage> awaitingPartition = new LinkedHashSet<>(0);
     private final Consumer<PublisherEngine> onClosed;
     private RecoveryLimit recoveryLimit = (group, recovery) -> recovery;
@@ -140,7 +146,7 @@ public final class PublisherEngine {
         if (stoppedBy != null) {
             results.fail(message, stoppedBy);
         } else if (topic == null || topics.isLost(topic) || !mayGoAtOnce(topic)) {
-            Deque<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, this::lookUp);
+            Queue<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, this::lookUp);
             waiting.add(message);
             message.withdrawal = waiting::remove;
         } else {
@@ -177,13 +183,13 @@ public final class PublisherEngine {
         return logged;
     }
 
-    private Deque<PendingMessage> lookUp(String name) {
-        var waiting = new ArrayDeque<PendingMessage>();
+    private Queue<PendingMessage> lookUp(String name) {
+        var waiting = new PriorityQueue<PendingMessage>(Comparator.comparingLong(message -> message.ordinal));
         lookUp(name, waiting);
         return waiting;
     }
 
-    private void lookUp(String name, Deque<PendingMessage> waiting) {
+    private void lookUp(String name, Queue<PendingMessage> waiting) {
         long startMicros = scheduler.now();
         topics.findForPublishing(
                 name,
@@ -241,7 +247,7 @@ public final class PublisherEngine {
     /** The topic may have grown. Its other partitions take messages meanwhile. */
     private void awaitPartition(PendingMessage message, int index) {
         awaitingPartition.add(message);
-        BooleanSupplier cancel = topics.growth.awaitPartition(
+        BooleanSupplier cancel = topics.growth.awaitPartitionWithoutDeadline(
                 message.topic,
                 index,
                 grown -> {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.publish;
 
+import java.util.Queue;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     private final Scheduler.Alarm expiry;
 
     private final UntoldMessages untold = new UntoldMessages();
+ private long accepted;
 
     /** The likely cause of a timeout, until the next acknowledgement. */
     private @Nullable String suspectedCause;
@@ -36,6 +38,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     }
 
     void add(PendingMessage message) {
+        message.ordinal = accepted++;
         message.acceptedAtMicros = scheduler.now();
         untold.add(message);
         if (timeoutMicros > 0) {
@@ -80,7 +83,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
                         : error);
     }
 
-    void failAll(Deque<PendingMessage> queue, ClientException error) {
+    void failAll(Queue<PendingMessage> queue, ClientException error) {
         for (PendingMessage message; (message = queue.poll()) != null; ) {
             fail(message, error);
         }
