@@ -1,5 +1,7 @@
 package org.tallystick.client.engine;
 
+import java.util.Map;
+import java.util.TreeMap;
 import static org.tallystick.client.engine.time.ClientTimings.ROUND_MICROS;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
@@ -39,6 +41,10 @@ final class BatchLookup {
     private final Scheduler.Alarm next;
     private final long deadlineMicros;
     private final List<Integer> order;
+
+    /** By member. One that has yet to answer is not asked again. */
+    private final Map<Integer, Link.Question> underWay = new TreeMap<>();
+
     private int furtherBatches;
     private int softLimitBytes = Limits.KIB;
     private int tries;
@@ -100,7 +106,7 @@ final class BatchLookup {
 
     private void askNext() {
         if (route.isOffline() || scheduler.now() >= deadlineMicros) {
-            isDone = true;
+            end();
             scheduler.fail(
                     result,
                     new ClientException(
@@ -109,17 +115,27 @@ final class BatchLookup {
             return;
         }
         int member = order.get(tries++ % order.size());
-        Link link = route.linkTo(member);
         // A member that is slow stays in the race while the next is asked.
         next.setIn(ROUND_MICROS);
-        link.ask(where, answer -> {
+        if (underWay.containsKey(member)) {
+            return;
+        }
+        Link link = route.linkTo(member);
+        ask(link, where, answer -> {
             if (!isDone && answer instanceof ToClient.Located located && located.height() > 0) {
                 long height = Math.min(located.height(), Long.MAX_VALUE - furtherBatches);
-                link.ask(
+                ask(link,
                         id -> new ToNode.Fetch(id, partition, height - 1, height + furtherBatches, softLimitBytes),
                         this::onFetched);
             }
         });
+    }
+
+    private void ask(Link link, LongFunction<ToNode> request, Link.Answer then) {
+        underWay.put(link.member, link.ask(request, answer -> {
+            underWay.remove(link.member);
+            then.accept(answer);
+        }));
     }
 
     private void onFetched(@Nullable ToClient answer) throws InvalidProofException {
@@ -153,8 +169,13 @@ final class BatchLookup {
     }
 
     private void complete(Optional<VerifiedRange> found) {
+        end();
+        scheduler.complete(result, found);
+    }
+
+    private void end() {
         isDone = true;
         next.cancel();
-        scheduler.complete(result, found);
+        underWay.values().forEach(Link.Question::withdraw);
     }
 }

@@ -15,6 +15,7 @@ import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.engine.publish.SliceSigner;
+import org.tallystick.client.engine.route.MemberQuestion;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Routes;
@@ -209,7 +210,7 @@ public final class ClientEngine {
     /** One member's answer to one question, unverified. It fails if the member gives none that can be decoded. */
     public CompletableFuture<ToClient> ask(int group, int member, LongFunction<ToNode> question) {
         var result = new CompletableFuture<ToClient>();
-        routes.main(group).ask(member, question, () -> true, (link, answer) -> {
+        MemberQuestion.ask(routes.main(group), member, question, (link, answer) -> {
             if (answer == null) {
                 scheduler.fail(result, new ClientException(Failure.TIMED_OUT, link.failure()));
             } else {

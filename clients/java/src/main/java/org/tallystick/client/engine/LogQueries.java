@@ -50,6 +50,7 @@ public final class LogQueries {
     private final AppId app;
     private final Routes routes;
     private final TopicDirectory topics;
+ private final SharedRounds<Place, Extent> extents = new SharedRounds<>(this::askForExtent);
 
     LogQueries(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, TopicDirectory topics) {
         this.scheduler = scheduler;
@@ -100,6 +101,10 @@ public final class LogQueries {
     private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint, long keptBytes) {}
 
     private CompletableFuture<Extent> extent(Place place) {
+ return extents.ask(place);
+ }
+
+ private CompletableFuture<Extent> askForExtent(Place place) {
         var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
         return checkpoints.thenCombine(
                 askAll(place, () -> new ProvenHead(trusted, place.partition())), (some, heads) -> {
@@ -304,14 +309,14 @@ public final class LogQueries {
 
     /** The sequence number that the log expects next from one of this app's IDs. */
     public CompletableFuture<Long> nextSequenceOf(TopicPartition name, PublisherId publisher) {
-        return in(name, place -> lastSlice(place, publisher, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS))
+        return in(name, place -> lastSlice(place, publisher))
                 .thenApply(ProvenLastSlice::nextSequence);
     }
 
     public CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
         return in(
                 name,
-                place -> lastSlice(place, publisher, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS)
+                place -> lastSlice(place, publisher)
                         .thenCompose(latest -> {
                             long offset = latest.lastOffset();
                             long next = latest.nextSequence();
@@ -328,7 +333,11 @@ public final class LogQueries {
     }
 
     /** Like {@link #askAll}, it asks again for a while if a quorum has answered and that has not settled it. */
-    private CompletableFuture<ProvenLastSlice> lastSlice(Place place, PublisherId publisher, long untilMicros) {
+    private CompletableFuture<ProvenLastSlice> lastSlice(Place place, PublisherId publisher) {
+        return lastSlice(place, publisher, 1, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS);
+    }
+
+    private CompletableFuture<ProvenLastSlice> lastSlice(Place place, PublisherId publisher, int round, long untilMicros) {
         var asked = new CompletableFuture<QuorumQuery.LastSlice>();
         QuorumQuery.askForLastSlice(
                 routes.main(place.group()),
@@ -338,13 +347,18 @@ public final class LogQueries {
             if (last.kept() != null) {
                 return CompletableFuture.completedFuture(last.kept());
             }
-            if (last.heard() < trusted.members.quorum() || scheduler.now() >= untilMicros) {
+            if (last.heard() < trusted.members.quorum() || !mayAskAgain(round, untilMicros)) {
                 throw tooFew(place);
             }
             var paused = new CompletableFuture<Void>();
             scheduler.alarm(() -> paused.complete(null)).setIn(scheduler.jittered(ClientTimings.QUIET_MICROS));
-            return paused.thenCompose(any -> lastSlice(place, publisher, untilMicros));
+            return paused.thenCompose(any -> lastSlice(place, publisher, round + 1, untilMicros));
         });
+    }
+
+    /** A round can spend all the time behind the questions about other partitions. */
+    private boolean mayAskAgain(int round, long untilMicros) {
+        return round == 1 || scheduler.now() < untilMicros;
     }
 
     private static boolean isNumber(long sequence, PublisherId publisher, Receipt message) {
@@ -449,13 +463,13 @@ public final class LogQueries {
     /** If enough members answer but some await a certificate, it asks again for as long as a change of leader may take. */
     private <I extends Inquiry> CompletableFuture<Asked<I>> askAll(Place place, Supplier<I> inquiries) {
         var result = new CompletableFuture<Asked<I>>();
-        askAll(place, inquiries, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS, result);
+        askAll(place, inquiries, 1, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS, result);
         return result;
     }
 
     /** Each round has an inquiry of its own, or a liar's word on a recovery would count once for each round. */
     private <I extends Inquiry> void askAll(
-            Place place, Supplier<I> inquiries, long untilMicros, CompletableFuture<Asked<I>> result) {
+            Place place, Supplier<I> inquiries, int round, long untilMicros, CompletableFuture<Asked<I>> result) {
         int quorum = trusted.members.quorum();
         I inquiry = inquiries.get();
         var heard = new BitSet();
@@ -466,9 +480,9 @@ public final class LogQueries {
             return heard.get(member);
         };
         QuorumQuery.run(routes.main(place.group()), inquiry, check, answers -> {
-            if (answers < quorum && heard.cardinality() >= quorum && scheduler.now() < untilMicros) {
+            if (answers < quorum && heard.cardinality() >= quorum && mayAskAgain(round, untilMicros)) {
                 scheduler
-                        .alarm(() -> askAll(place, inquiries, untilMicros, result))
+                        .alarm(() -> askAll(place, inquiries, round + 1, untilMicros, result))
                         .setIn(scheduler.jittered(ClientTimings.QUIET_MICROS));
             } else {
                 int enough = trusted.members.isHomeOnly() ? 1 : trusted.members.maxFaulty() + 1;

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.wire.QueryError;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +59,9 @@ public final class ScriptedNode {
     public int connectionsRefused;
     public int fetches;
     public int handshakeHops;
+
+    /** How much later than from a near member each request reaches it. */
+    public long distanceMillis;
 
     /** How long it holds each slice before it relays it. */
     public long relayMillis;
@@ -177,6 +181,10 @@ public final class ScriptedNode {
 
         @Override
         public void send(ToNode sent) {
+ exchange.after(distanceMillis, () -> receive(sent));
+ }
+
+ private void receive(ToNode sent) {
             exchange.afterOneHop(() -> {
                 if (isFrozen) {
                     unread.add(sent);
@@ -221,8 +229,14 @@ public final class ScriptedNode {
                 }
             } else if (request instanceof ToNode.Subscribe subscribe) {
                 say(new ToClient.Subscribed(subscribe.id()));
-                subscribe.after().forEach(after -> heights.put(after.partition(), (int) after.height()));
-                subscribe.after().forEach(after -> subscriptionIds.put(after.partition(), subscribe.id()));
+                for (PartitionHeight after : subscribe.after()) {
+                    if (heights.size() < 16_384 || heights.containsKey(after.partition())) {
+                        heights.put(after.partition(), (int) after.height());
+                        subscriptionIds.put(after.partition(), subscribe.id());
+                    } else {
+                        say(new ToClient.Failed(subscribe.id(), after.partition(), QueryError.BUSY));
+                    }
+                }
             } else if (request instanceof ToNode.Unsubscribe unsubscribe) {
                 unsubscribe.partitions().forEach(heights::remove);
             } else if (request instanceof ToNode.StandBy standBy) {

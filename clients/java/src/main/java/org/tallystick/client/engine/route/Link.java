@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import org.tallystick.ledger.governance.Catalog;
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
@@ -35,12 +36,40 @@ public final class Link implements Network.Receiver {
     /** A handshake and a first question take about this many of the client's own turns. */
     private static final int TIMES_OWN_LATENESS = 8;
 
-    /** Called exactly once: with null if the link ends first. If it throws, the member is a proven liar. */
+    /** Called once, unless the question is withdrawn: with null if the link ends first. If it throws, the member is a proven liar. */
     public interface Answer {
         void accept(@Nullable ToClient answer) throws InvalidProofException;
     }
 
-    private record Question(long id, ToNode request, Answer answer, long askedAtMicros, boolean skipsTheGate) {}
+    /** Whoever no longer wants the answer withdraws it, so a link never holds more than its live queries have asked. */
+    public final class Question {
+        private final long id = route.nextId();
+        private final ToNode request;
+        private final Answer answer;
+        private final boolean skipsTheGate;
+        private long sentAtMicros = Scheduler.NEVER;
+
+        /** Null unless it has had to wait for room. */
+        private @Nullable String line;
+
+        private Question(LongFunction<ToNode> request, Answer answer, boolean skipsTheGate) {
+            this.request = request.apply(id);
+            this.answer = answer;
+            this.skipsTheGate = skipsTheGate;
+        }
+
+        /** If it has not been sent, it never is, and its {@link Answer} is not called. */
+        public void withdraw() {
+            if (line != null) {
+                unasked.remove(line, this);
+            }
+        }
+
+        /** True if others have kept it back, so that the member has not had this long for it, and the member is answering those. */
+        boolean isKeptBack(long allowedMicros) {
+            return line != null && scheduler.now() - Math.min(sentAtMicros, answeredAtMicros) < allowedMicros;
+        }
+    }
 
     public final int member;
 
@@ -66,7 +95,7 @@ public final class Link implements Network.Receiver {
     private final Scheduler.Alarm check;
     final long madeAtMicros;
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
-    private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
+    private final QuestionQueue<Question> unasked = new QuestionQueue<>();
     private final List<ToNode> unsent = new ArrayList<>();
     /** Slices that were sent, while much was in flight, since the member last said anything. */
     private final Set<SliceHeader> unheardOf = new HashSet<>(0);
@@ -89,7 +118,7 @@ public final class Link implements Network.Receiver {
     private int recovery;
     private long heardAtMicros;
     private long usedAtMicros;
-    private long answeredAtMicros;
+    private long answeredAtMicros = Long.MIN_VALUE / 2;
     private boolean isUnconfirmed;
     private boolean isClosed;
     private boolean hasFailed;
@@ -276,27 +305,53 @@ public final class Link implements Network.Receiver {
         return unheardOf.add(slice);
     }
 
-    public void ask(LongFunction<ToNode> request, Answer answer) {
-        long id = route.nextId();
-        unasked.add(new Question(id, request.apply(id), answer, scheduler.now(), false));
-        proceedWithQuestions();
+    public Question ask(LongFunction<ToNode> request, Answer answer) {
+        var question = new Question(request, answer, false);
+        if (open.size() < MAX_OPEN_QUESTIONS) {
+            put(question);
+        } else {
+            question.line = trusted.topicOf(partitionOf(question.request));
+            unasked.add(question.line, question);
+        }
+        watchQuestions();
+        return question;
+    }
+
+    /** For the questions that are put for each partition of a topic. All others share the governance log's line. */
+    private static int partitionOf(ToNode request) {
+        if (request instanceof ToNode.HeadProofQuery query) {
+            return query.partition();
+        } else if (request instanceof ToNode.CheckpointQuery query) {
+            return query.partition();
+        } else if (request instanceof ToNode.SequenceQuery query) {
+            return query.partition();
+        } else if (request instanceof ToNode.FinalSequenceQuery query) {
+            return query.partition();
+        } else if (request instanceof ToNode.Locate query) {
+            return query.partition();
+        } else if (request instanceof ToNode.LocateTime query) {
+            return query.partition();
+        }
+        return request instanceof ToNode.Fetch query ? query.partition() : Catalog.GOVERNANCE_PARTITION;
     }
 
     /** The answer overtakes whatever waits in the {@link ProofGate}, and any proof in it is the caller's to get confirmed. */
     public void askPastTheGate(LongFunction<ToNode> request, Answer answer) {
-        long id = route.nextId();
-        var question = new Question(id, request.apply(id), answer, scheduler.now(), true);
         // The answers to all open questions may be waiting for this one.
-        open.put(id, question);
-        send(question.request);
-        proceedWithQuestions();
+        put(new Question(request, answer, true));
+        watchQuestions();
     }
 
-    private void proceedWithQuestions() {
+    private void put(Question question) {
+        question.sentAtMicros = scheduler.now();
+        open.put(question.id, question);
+        send(question.request);
+    }
+
+    private void watchQuestions() {
         if (isClosed) {
             abandonQuestions();
         } else {
-            askMore();
             check.setIn(RETRY_MICROS);
         }
     }
@@ -306,10 +361,8 @@ public final class Link implements Network.Receiver {
     }
 
     private void askMore() {
-        while (open.size() < MAX_OPEN_QUESTIONS && !unasked.isEmpty()) {
-            Question next = unasked.remove();
-            open.put(next.id, new Question(next.id, next.request, next.answer, scheduler.now(), false));
-            send(next.request);
+        for (Question next; open.size() < MAX_OPEN_QUESTIONS && (next = unasked.poll()) != null; ) {
+ put(next);
         }
     }
 
@@ -380,7 +433,7 @@ public final class Link implements Network.Receiver {
                 route.onMessage(this, message);
             } else {
                 answeredAtMicros = scheduler.now();
-                roundTripMicros = Math.min(roundTripMicros, answeredAtMicros - question.askedAtMicros);
+                roundTripMicros = Math.min(roundTripMicros, answeredAtMicros - question.sentAtMicros);
                 askMore();
                 question.answer.accept(message);
             }
@@ -430,9 +483,12 @@ public final class Link implements Network.Receiver {
     }
 
     private void abandonQuestions() {
-        unasked.addAll(open.values());
+        var abandoned = new ArrayList<>(open.values());
         open.clear();
         for (Question question; (question = unasked.poll()) != null; ) {
+            abandoned.add(question);
+        }
+        for (Question question : abandoned) {
             Answer answer = question.answer;
             scheduler.later(() -> {
                 try {
@@ -487,7 +543,7 @@ public final class Link implements Network.Receiver {
     }
 
     private long longestWaitMicros() {
-        return scheduler.now() - open.values().iterator().next().askedAtMicros;
+        return scheduler.now() - open.values().iterator().next().sentAtMicros;
     }
 
     private long idleMicros() {

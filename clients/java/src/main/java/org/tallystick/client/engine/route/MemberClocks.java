@@ -120,6 +120,7 @@ public final class MemberClocks {
         /** One for each answer, latest first. */
         private final List<Long> origins = new ArrayList<>();
 
+        private final List<MemberQuestion> asked = new ArrayList<>();
         private int outstanding;
         private boolean hasWaitedEnough;
         private boolean isDone;
@@ -138,7 +139,7 @@ public final class MemberClocks {
             outstanding = unasked.size();
             askTheRest.setIn(route.delay.patienceMicros());
             makeDo.setIn(SLOW_RETRY_MICROS);
-            for (int asked = 0; asked <= route.members.maxFaulty(); asked++) {
+            for (int i = 0; i <= route.members.maxFaulty(); i++) {
                 ask(unasked.remove());
             }
         }
@@ -153,7 +154,7 @@ public final class MemberClocks {
             if (route.isOffline()) {
                 scheduler.later(() -> hear(null));
             } else {
-                route.ask(member, ToNode.ClockQuery::new, () -> !isDone, (link, answer) -> hear(answer));
+                asked.add(MemberQuestion.ask(route, member, ToNode.ClockQuery::new, (link, answer) -> hear(answer)));
             }
         }
 
@@ -204,6 +205,7 @@ public final class MemberClocks {
             isDone = true;
             askTheRest.cancel();
             makeDo.cancel();
+ asked.forEach(MemberQuestion::withdraw);
             originMillis = Math.max(originMillis, origin);
             scheduler.later(whenDone);
         }

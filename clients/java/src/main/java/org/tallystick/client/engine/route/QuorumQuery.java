@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import java.util.Map;
 import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
@@ -40,6 +41,8 @@ public final class QuorumQuery {
     private final Scheduler.Alarm timeout;
     private final IntConsumer whenDone;
     private final AnswersByKey<Boolean> counted;
+ private final int quorum;
+ private final Map<Integer, MemberQuestion> questionsByMember = new TreeMap<>();
 
     private int outstanding;
     private boolean isDone;
@@ -48,7 +51,8 @@ public final class QuorumQuery {
         Scheduler scheduler = route.scheduler;
         this.counted = new AnswersByKey<>(route);
         this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
-        this.timeout = scheduler.alarm(this::finish);
+        this.timeout = scheduler.alarm(this::onTimeout);
+ this.quorum = route.members.quorum();
     }
 
     /** Waits for a quorum of answers. */
@@ -226,8 +230,8 @@ public final class QuorumQuery {
             LongFunction<ToNode> question,
             long retryUntilMicros,
             boolean wasAskedForProof,
-            Route.MemberAnswer then) {
-        route.ask(member, question, () -> !isDone, (link, answer) -> {
+            MemberQuestion.MemberAnswer then) {
+        MemberQuestion asked = MemberQuestion.ask(route, member, question, (link, answer) -> {
             boolean owesProof = answer != null && !wasAskedForProof && route.owesRecoveryProof(link);
             boolean isEarly = answer instanceof ToClient.Failed failed
                     && failed.problem() == QueryError.UNKNOWN_PARTITION
@@ -249,12 +253,24 @@ public final class QuorumQuery {
                 route.scheduler.alarm(askAgain).setIn(QUIET_MICROS);
             }
         });
+        questionsByMember.put(member, asked);
+    }
+
+    /** A member's time starts when its question is sent. It is waited for only while it can still make up a quorum (P5). */
+    private void onTimeout() {
+        long keptBack = questionsByMember.values().stream().filter(question -> question.isKeptBack(SLOW_RETRY_MICROS)).count();
+        if (keptBack > 0 && answers() + keptBack >= quorum) {
+            timeout.setIn(SLOW_RETRY_MICROS);
+        } else {
+            finish();
+        }
     }
 
     private void finish() {
         if (!isDone) {
             isDone = true;
             timeout.cancel();
+ questionsByMember.values().forEach(MemberQuestion::withdraw);
             whenDone.accept(answers());
         }
     }

@@ -46,11 +46,6 @@ public final class Route {
         }
     }
 
-    /** Like {@link Link.Answer}, with the link on which the question ended. */
-    public interface MemberAnswer {
-        void accept(Link link, @Nullable ToClient answer) throws InvalidProofException;
-    }
-
     private static final int PATIENCE_PER_HANDSHAKE = 4;
 
     /** With so much more in flight than it has lately got through, a ping may still be waiting behind it on the client's own line. */
@@ -274,18 +269,6 @@ public final class Route {
             links[member] = link;
         }
         return link;
-    }
-
-    /** Asks again if the client itself closes the link first, as when it moves or a subscriber closes. That says nothing of the member. */
-    public void ask(int member, LongFunction<ToNode> question, BooleanSupplier isWanted, MemberAnswer then) {
-        Link link = linkTo(member);
-        link.ask(question, answer -> {
-            if (answer == null && !link.hasFailed() && !isOffline() && isWanted.getAsBoolean()) {
-                ask(member, question, isWanted, then);
-            } else {
-                then.accept(link, answer);
-            }
-        });
     }
 
     /** True if the member names a recovery that the client has no proof of, and has yet to show its own. */

@@ -131,6 +131,12 @@ public final class TrustedRoster {
         return hostOf(partition) == group;
     }
 
+    /** Empty if it has not been told of the partition's topic. */
+    public String topicOf(int partition) {
+        Map.Entry<Integer, Placement> nearest = topicsByFirstPartition.floorEntry(partition);
+        return nearest != null && nearest.getValue().covers(partition) ? nearest.getValue().topic() : "";
+    }
+
     /** -1 if it has not been told of the partition's topic. */
     private int hostOf(int partition) {
         int place = partition & (hostsFound.length - 1);
