@@ -218,6 +218,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-client-53](bug-new-client-53.md) | NEW-CLIENT-53: after a loss and a resend, a new message was lost with `RECEIPT_EXPIRED`, or fenced its own publisher |
 | [bug-new-client-54](bug-new-client-54.md) | NEW-CLIENT-54: after a loss, a later message overtook the resend before it, and took its number |
 | [bug-new-client-55](bug-new-client-55.md) | NEW-CLIENT-55: after a loss, a reader that had saved `Start.earliest()` skipped new messages in silence |
+| [bug-lib-205](bug-lib-205.md) | LIB-205: a publisher's messages were logged out of order |
+| [bug-lib-207](bug-lib-207.md) | LIB-207: an outage failed a default publisher's message to an added partition |
+| [bug-lib-210](bug-lib-210.md) | LIB-210: a handler's pause or close did not stop it |
+| [bug-stress-203](bug-stress-203.md) | STRESS-203: a subscriber silently missed its partitions beyond 16,384 |
+| [bug-stress-201](bug-stress-201.md) | STRESS-201: questions for one distant member piled up without bound |
+| [bug-stress-202](bug-stress-202.md) | STRESS-202: one wide consumer stopped all groups and idempotent producers of its app |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |

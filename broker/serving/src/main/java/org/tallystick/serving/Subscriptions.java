@@ -17,8 +17,6 @@ import org.tallystick.ledger.wire.ToNode;
  * whose client is not reading, holds no data: only its height, and a place in a queue where partitions take turns.
  */
 final class Subscriptions {
-    static final int MAX_SUBSCRIPTIONS = 16_384;
-
     private static final int MAX_READS = 4;
     private static final int MIN_READ_BYTES = 16 * Limits.KIB;
     private static final long MAX_CREDIT_BYTES = 1L << 40;
@@ -44,8 +42,9 @@ final class Subscriptions {
         for (PartitionHeight after : request.after()) {
             int partition = after.partition();
             unsubscribe(partition);
-            QueryError error =
-                    byPartition.size() < MAX_SUBSCRIPTIONS ? session.errorForReading(partition) : QueryError.BUSY;
+            QueryError error = byPartition.size() < ToNode.MAX_SUBSCRIPTIONS
+                    ? session.errorForReading(partition)
+                    : QueryError.BUSY;
             if (error == null && isCharged(partition) && !session.quota.tryTake(MemoryQuotas.SUBSCRIPTION_BYTES)) {
                 error = QueryError.BUSY;
             }

@@ -77,12 +77,12 @@ class ServingBoundsTest {
         node.govern(node.guest, new CreateTopic("wider", 10_000).with(Access.OPEN));
         node.placeTopics();
         node.run();
-        for (int partition = 1; partition <= Subscriptions.MAX_SUBSCRIPTIONS + 1; partition++) {
+        for (int partition = 1; partition <= ToNode.MAX_SUBSCRIPTIONS + 1; partition++) {
             greedy.subscribe(partition, 0);
         }
 
         assertThat(greedy.received(ToClient.Failed.class))
-                .containsExactly(new ToClient.Failed(0, Subscriptions.MAX_SUBSCRIPTIONS + 1, QueryError.BUSY));
+                .containsExactly(new ToClient.Failed(0, ToNode.MAX_SUBSCRIPTIONS + 1, QueryError.BUSY));
     }
 
     @Test

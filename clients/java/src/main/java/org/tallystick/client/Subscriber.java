@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,14 +40,20 @@ public final class Subscriber implements AutoCloseable {
     /** Made on the client's thread, and used only there. */
     private @Nullable SubscriberEngine engine;
 
+    // These change at once, while the engine hears of it only after the inputs of other threads.
+    private final Set<TopicPartition> paused = ConcurrentHashMap.newKeySet(0);
     private volatile boolean isPaused;
+    private volatile boolean isClosed;
 
     Subscriber(TallyClient client, EngineDriver driver, @Nullable MessageHandler handler) {
         this.client = client;
         this.driver = driver;
         this.handler = handler;
         client.whenClosed(closer);
-        driver.submit(() -> engine = driver.engine.newSubscriber(new Receiver()));
+        driver.submit(() -> {
+            engine = driver.engine.newSubscriber(new Receiver());
+            engine.haltWhile(partition -> isClosed || takesNothing() || paused.contains(partition));
+        });
     }
 
     private SubscriberEngine engine() {
@@ -152,7 +159,7 @@ public final class Subscriber implements AutoCloseable {
 
     /**
      * Tells whether silence may mean something other than that no message has come. It is true once a partition has stopped with an
-     * error, and for the 5 s at most in which one waits to learn whether it has diverged. Paused partitions do not count.
+     * error, while no member serves one, and while one waits to learn whether it has diverged. Paused partitions do not count.
      */
     public CompletableFuture<Boolean> isHeldUp() {
         return client.call(() -> CompletableFuture.completedFuture(engine().isHeldUp()));
@@ -160,12 +167,24 @@ public final class Subscriber implements AutoCloseable {
 
     public void pause(TopicPartition partition) {
         buffer.pause(partition);
-        driver.submit(() -> engine().pause(partition));
+        paused.add(partition);
+        updateFlow(partition);
     }
 
     public void resume(TopicPartition partition) {
         buffer.resume(partition);
-        driver.submit(() -> engine().resume(partition));
+        paused.remove(partition);
+        updateFlow(partition);
+    }
+
+    private void updateFlow(TopicPartition partition) {
+        driver.submit(() -> {
+            if (paused.contains(partition)) {
+                engine().pause(partition);
+            } else {
+                engine().resume(partition);
+            }
+        });
     }
 
     /** Stays connected, and takes nothing. */
@@ -183,9 +202,13 @@ public final class Subscriber implements AutoCloseable {
         updateFlow();
     }
 
+    private boolean takesNothing() {
+        return isPaused || buffer.isFull();
+    }
+
     private void updateFlow() {
         driver.submit(() -> {
-            if (isPaused || buffer.isFull()) {
+            if (takesNothing()) {
                 engine().pauseAll();
             } else {
                 engine().resumeAll();
@@ -195,6 +218,7 @@ public final class Subscriber implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         buffer.close();
         client.forget(closer);
         driver.submit(() -> engine().close());

@@ -1,13 +1,13 @@
 package org.tallystick.client.engine;
 
-import java.util.Map;
-import java.util.TreeMap;
 import static org.tallystick.client.engine.time.ClientTimings.ROUND_MICROS;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -124,7 +124,8 @@ final class BatchLookup {
         ask(link, where, answer -> {
             if (!isDone && answer instanceof ToClient.Located located && located.height() > 0) {
                 long height = Math.min(located.height(), Long.MAX_VALUE - furtherBatches);
-                ask(link,
+                ask(
+                        link,
                         id -> new ToNode.Fetch(id, partition, height - 1, height + furtherBatches, softLimitBytes),
                         this::onFetched);
             }

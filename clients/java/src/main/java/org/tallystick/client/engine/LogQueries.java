@@ -50,7 +50,7 @@ public final class LogQueries {
     private final AppId app;
     private final Routes routes;
     private final TopicDirectory topics;
- private final SharedRounds<Place, Extent> extents = new SharedRounds<>(this::askForExtent);
+    private final SharedRounds<Place, Extent> extents = new SharedRounds<>(this::askForExtent);
 
     LogQueries(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, TopicDirectory topics) {
         this.scheduler = scheduler;
@@ -101,10 +101,10 @@ public final class LogQueries {
     private record Extent(LogSpan span, ProvenHead heads, boolean endsInCheckpoint, long keptBytes) {}
 
     private CompletableFuture<Extent> extent(Place place) {
- return extents.ask(place);
- }
+        return extents.ask(place);
+    }
 
- private CompletableFuture<Extent> askForExtent(Place place) {
+    private CompletableFuture<Extent> askForExtent(Place place) {
         var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
         return checkpoints.thenCombine(
                 askAll(place, () -> new ProvenHead(trusted, place.partition())), (some, heads) -> {
@@ -309,27 +309,25 @@ public final class LogQueries {
 
     /** The sequence number that the log expects next from one of this app's IDs. */
     public CompletableFuture<Long> nextSequenceOf(TopicPartition name, PublisherId publisher) {
-        return in(name, place -> lastSlice(place, publisher))
-                .thenApply(ProvenLastSlice::nextSequence);
+        return in(name, place -> lastSlice(place, publisher)).thenApply(ProvenLastSlice::nextSequence);
     }
 
     public CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
         return in(
                 name,
-                place -> lastSlice(place, publisher)
-                        .thenCompose(latest -> {
-                            long offset = latest.lastOffset();
-                            long next = latest.nextSequence();
-                            return offset < 0
-                                    ? CompletableFuture.completedFuture(new LastWrite(next, Optional.empty()))
-                                    : unlessTrimmed(place, offset).thenApply(message -> {
-                                        if (message.isPresent() && !isNumber(next - 1, publisher, message.get())) {
-                                            // It is of a lost branch, and too few members know of the recovery yet.
-                                            throw tooFew(place);
-                                        }
-                                        return new LastWrite(next, message);
-                                    });
-                        }));
+                place -> lastSlice(place, publisher).thenCompose(latest -> {
+                    long offset = latest.lastOffset();
+                    long next = latest.nextSequence();
+                    return offset < 0
+                            ? CompletableFuture.completedFuture(new LastWrite(next, Optional.empty()))
+                            : unlessTrimmed(place, offset).thenApply(message -> {
+                                if (message.isPresent() && !isNumber(next - 1, publisher, message.get())) {
+                                    // It is of a lost branch, and too few members know of the recovery yet.
+                                    throw tooFew(place);
+                                }
+                                return new LastWrite(next, message);
+                            });
+                }));
     }
 
     /** Like {@link #askAll}, it asks again for a while if a quorum has answered and that has not settled it. */
@@ -337,7 +335,8 @@ public final class LogQueries {
         return lastSlice(place, publisher, 1, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS);
     }
 
-    private CompletableFuture<ProvenLastSlice> lastSlice(Place place, PublisherId publisher, int round, long untilMicros) {
+    private CompletableFuture<ProvenLastSlice> lastSlice(
+            Place place, PublisherId publisher, int round, long untilMicros) {
         var asked = new CompletableFuture<QuorumQuery.LastSlice>();
         QuorumQuery.askForLastSlice(
                 routes.main(place.group()),

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+
 /**
  * Bounds the work for callers who ask the same thing faster than it is answered. Two rounds may be under way, and all further callers
  * share the next. So each gets the answer of a round that began after its call.

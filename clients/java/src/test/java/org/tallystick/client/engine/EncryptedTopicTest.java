@@ -1,20 +1,19 @@
 package org.tallystick.client.engine;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.ledger.governance.GrowTopic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.keys.GrantWriter;
 import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.publish.PendingMessage;
@@ -39,6 +38,7 @@ import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
@@ -479,7 +479,10 @@ class EncryptedTopicTest {
         }
         owner.engine.reconnect();
 
-        assertThat(sent.stream().map(receipt -> exchange.await(receipt).offset()).toList()).isSorted();
+        assertThat(sent.stream()
+                        .map(receipt -> exchange.await(receipt).offset())
+                        .toList())
+                .isSorted();
     }
 
     private void setReaders(AppSet readers) {

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.governance.Topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -276,7 +275,9 @@ public final class ScriptedExchange {
     }
 
     private int partitionCount() {
-        return log.catalog.topics().stream().mapToInt(log.catalog::plannedPartitionCount).sum();
+        return log.catalog.topics().stream()
+                .mapToInt(log.catalog::plannedPartitionCount)
+                .sum();
     }
 
     boolean isSignedForLastRecovery(Slice slice) {

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.wire.QueryError;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +25,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.Standing;
@@ -181,10 +181,10 @@ public final class ScriptedNode {
 
         @Override
         public void send(ToNode sent) {
- exchange.after(distanceMillis, () -> receive(sent));
- }
+            exchange.after(distanceMillis, () -> receive(sent));
+        }
 
- private void receive(ToNode sent) {
+        private void receive(ToNode sent) {
             exchange.afterOneHop(() -> {
                 if (isFrozen) {
                     unread.add(sent);

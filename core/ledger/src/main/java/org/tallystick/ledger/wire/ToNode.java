@@ -20,6 +20,9 @@ public sealed interface ToNode extends Encodable {
     /** The most submissions or partitions in one message. */
     int MAX_ITEMS = 4096;
 
+    /** The most partitions that one connection may subscribe to. */
+    int MAX_SUBSCRIPTIONS = 16_384;
+
     /** Slices of the connection's own app. Each is answered by {@link ToClient.Logged} or {@link ToClient.Refused}. */
     record Publish(List<Submission> submissions) implements ToNode {
         @Override

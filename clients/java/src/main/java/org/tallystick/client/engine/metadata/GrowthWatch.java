@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.metadata;
 
-import org.tallystick.client.model.Failure;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -25,6 +24,7 @@ import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.GroupTree;
@@ -67,13 +67,13 @@ public final class GrowthWatch {
     /** Somebody waits for a topic to have a partition. Two waits are never the same one. */
     private static final class Wait {
         final int index;
- final boolean hasDeadline;
+        final boolean hasDeadline;
         final Consumer<TopicLayout> found;
         final Consumer<ClientException> failed;
 
         Wait(int index, boolean hasDeadline, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
             this.index = index;
- this.hasDeadline = hasDeadline;
+            this.hasDeadline = hasDeadline;
             this.found = found;
             this.failed = failed;
         }
@@ -258,7 +258,9 @@ public final class GrowthWatch {
         Consumer<@Nullable IntFunction<ClientException>> end = errorFor -> {
             for (Wait wait : covered) {
                 ClientException error = errorFor == null ? null : errorFor.apply(wait.index);
-                if (error != null && (wait.hasDeadline || error.failure() != Failure.UNAVAILABLE) && waiting.remove(wait)) {
+                if (error != null
+                        && (wait.hasDeadline || error.failure() != Failure.UNAVAILABLE)
+                        && waiting.remove(wait)) {
                     wait.failed.accept(error);
                 }
             }

@@ -1,16 +1,14 @@
 package org.tallystick.client.engine.publish;
 
-import java.util.Queue;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

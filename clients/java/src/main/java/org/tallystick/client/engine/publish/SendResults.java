@@ -1,8 +1,7 @@
 package org.tallystick.client.engine.publish;
 
-import java.util.Queue;
 import java.time.Duration;
-import java.util.Deque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     private final Scheduler.Alarm expiry;
 
     private final UntoldMessages untold = new UntoldMessages();
- private long accepted;
+    private long accepted;
 
     /** The likely cause of a timeout, until the next acknowledgement. */
     private @Nullable String suspectedCause;

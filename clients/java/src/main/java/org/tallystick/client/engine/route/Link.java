@@ -1,13 +1,11 @@
 package org.tallystick.client.engine.route;
 
-import org.tallystick.ledger.governance.Catalog;
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +18,7 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.client.model.Message;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
@@ -362,7 +361,7 @@ public final class Link implements Network.Receiver {
 
     private void askMore() {
         for (Question next; open.size() < MAX_OPEN_QUESTIONS && (next = unasked.poll()) != null; ) {
- put(next);
+            put(next);
         }
     }
 

@@ -205,7 +205,7 @@ public final class MemberClocks {
             isDone = true;
             askTheRest.cancel();
             makeDo.cancel();
- asked.forEach(MemberQuestion::withdraw);
+            asked.forEach(MemberQuestion::withdraw);
             originMillis = Math.max(originMillis, origin);
             scheduler.later(whenDone);
         }

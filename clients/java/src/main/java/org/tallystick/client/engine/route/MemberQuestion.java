@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
+
 /**
  * A question for one member. It is asked again if the client itself closes the link first, as when it moves or a subscriber closes,
  * because that says nothing of the member.

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The questions that wait for room on one link, in a line for each topic. Every other turn goes to the line that formed last, and the
  * rest go round. So a lone question waits neither for a topic with thousands of partitions nor for thousands of topics, and none starves.
@@ -42,7 +43,9 @@ final class QuestionQueue<Q> {
             return null;
         }
         isTurnOfNewest = !isTurnOfNewest;
-        String topic = isTurnOfNewest ? topicsByLineNumber.lastEntry().getValue() : lines.keySet().iterator().next();
+        String topic = isTurnOfNewest
+                ? topicsByLineNumber.lastEntry().getValue()
+                : lines.keySet().iterator().next();
         Line<Q> line = Objects.requireNonNull(lines.remove(topic));
         lines.put(topic, line);
         Q next = line.questions.iterator().next();

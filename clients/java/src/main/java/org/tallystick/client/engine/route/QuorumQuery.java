@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.route;
 
-import java.util.Map;
 import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
@@ -9,6 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -41,8 +41,8 @@ public final class QuorumQuery {
     private final Scheduler.Alarm timeout;
     private final IntConsumer whenDone;
     private final AnswersByKey<Boolean> counted;
- private final int quorum;
- private final Map<Integer, MemberQuestion> questionsByMember = new TreeMap<>();
+    private final int quorum;
+    private final Map<Integer, MemberQuestion> questionsByMember = new TreeMap<>();
 
     private int outstanding;
     private boolean isDone;
@@ -52,7 +52,7 @@ public final class QuorumQuery {
         this.counted = new AnswersByKey<>(route);
         this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
         this.timeout = scheduler.alarm(this::onTimeout);
- this.quorum = route.members.quorum();
+        this.quorum = route.members.quorum();
     }
 
     /** Waits for a quorum of answers. */
@@ -258,7 +258,9 @@ public final class QuorumQuery {
 
     /** A member's time starts when its question is sent. It is waited for only while it can still make up a quorum (P5). */
     private void onTimeout() {
-        long keptBack = questionsByMember.values().stream().filter(question -> question.isKeptBack(SLOW_RETRY_MICROS)).count();
+        long keptBack = questionsByMember.values().stream()
+                .filter(question -> question.isKeptBack(SLOW_RETRY_MICROS))
+                .count();
         if (keptBack > 0 && answers() + keptBack >= quorum) {
             timeout.setIn(SLOW_RETRY_MICROS);
         } else {
@@ -270,7 +272,7 @@ public final class QuorumQuery {
         if (!isDone) {
             isDone = true;
             timeout.cancel();
- questionsByMember.values().forEach(MemberQuestion::withdraw);
+            questionsByMember.values().forEach(MemberQuestion::withdraw);
             whenDone.accept(answers());
         }
     }

@@ -12,8 +12,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
@@ -29,7 +27,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * The way to one group: the member in use, the {@link Standbys} that hedge against it, and any other side links.

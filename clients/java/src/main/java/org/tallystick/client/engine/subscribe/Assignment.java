@@ -2,6 +2,7 @@ package org.tallystick.client.engine.subscribe;
 
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.KeyWatch;
+import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
@@ -65,6 +66,11 @@ final class Assignment {
 
     boolean isSubscribed;
     int refusals;
+    long refusedAtMicros = Long.MIN_VALUE / 2;
+
+    /** The last question about where it starts. */
+    Link.@Nullable Question locating;
+
     /** Whether a quorum is being asked, or has shown, that the log reaches the position from which it starts. */
     boolean isStartChecked;
 

@@ -2,6 +2,7 @@ package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** One subscriber's subscriptions in one group, kept up through every change of member. */
+/** One subscriber's subscriptions on one route, kept up through every change of member. */
 final class Fetcher implements RouteUser {
     /** Bounds what a member may have on its way, plus what waits for a paused application. */
     static final int MIN_WINDOW_BYTES = 4 * Limits.MIB;
@@ -54,6 +55,9 @@ final class Fetcher implements RouteUser {
     /** What a partition must have been given for that to count as its turn. */
     private static final int LEAST_TURN_BYTES = 32 * Limits.KIB;
 
+    /** A connection takes no more, if it is also to follow the governance log. */
+    private static final int MAX_PARTITIONS = ToNode.MAX_SUBSCRIPTIONS - 1;
+
     /** A proven batch, with the bytes that the subscriber and its partition had received by then. */
     record Debt(long height, long atMicros, long allBytes, long ownBytes) {}
 
@@ -61,6 +65,9 @@ final class Fetcher implements RouteUser {
     final CatchUpSpell catchUp = new CatchUpSpell();
     final RecoveryCheck recoveryCheck;
     final SubscriberEngine subscriber;
+
+    /** How many partitions belong to it, the paused ones included. */
+    int partitionCount;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -103,6 +110,18 @@ final class Fetcher implements RouteUser {
         this.stripedReader = new StripedReader(scheduler, trusted, this);
         this.recoveryCheck = new RecoveryCheck(scheduler, trusted, this, subscriber);
         route.add(this);
+    }
+
+    boolean hasRoom() {
+        return partitionCount < MAX_PARTITIONS;
+    }
+
+    /** Whether a member has taken the partition on. A node confirms a subscription before it refuses it, so a refusal counts for a while. */
+    boolean isServed(Assignment assignment) {
+        return link != null
+                && !route.isSilent()
+                && (assignment.isSubscribed || readsInStripes(assignment))
+                && scheduler.now() - assignment.refusedAtMicros > SLOW_RETRY_MICROS;
     }
 
     NavigableMap<Integer, Assignment> assignments() {
@@ -230,6 +249,10 @@ final class Fetcher implements RouteUser {
     private static void forgetSubscription(Assignment assignment) {
         assignment.isSubscribed = false;
         assignment.subscriptionId = 0;
+        if (assignment.locating != null) {
+            assignment.locating.withdraw();
+            assignment.locating = null;
+        }
     }
 
     void onResumed() {
@@ -334,6 +357,7 @@ final class Fetcher implements RouteUser {
         if (problem == QueryError.UNKNOWN_PARTITION && assignment.refusals > REFUSALS_TOLERATED) {
             subscriber.stopIfTopicIsLost(assignment);
         }
+        assignment.refusedAtMicros = scheduler.now();
         refused.add(assignment);
         retry.setIn(scheduler.jittered(2 * QUIET_MICROS));
     }

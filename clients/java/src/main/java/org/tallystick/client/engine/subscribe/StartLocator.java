@@ -22,7 +22,7 @@ final class StartLocator {
     }
 
     void start() {
-        link.ask(newest::question, this::onHead);
+        assignment.locating = link.ask(newest::question, this::onHead);
     }
 
     private void onHead(@Nullable ToClient answer) throws InvalidProofException {
@@ -37,7 +37,7 @@ final class StartLocator {
                 fetcher.subscriber.findLastMessages(assignment, newest.positionIn(assignment.cursor.name), () -> {});
             }
         } else {
-            link.ask(assignment.cursor::locateQuestion, this::onLocated);
+            assignment.locating = link.ask(assignment.cursor::locateQuestion, this::onLocated);
         }
     }
 

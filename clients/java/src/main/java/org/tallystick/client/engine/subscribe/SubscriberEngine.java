@@ -14,13 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.KeyWatch;
@@ -70,7 +70,7 @@ public final class SubscriberEngine {
     private final ForkReporter forks;
     private final Function<Position, CompletableFuture<Position>> withLastMessages;
     private final MessageHandler handler;
-    private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
+    private final List<Fetcher> fetchers = new ArrayList<>(1);
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
     private final Map<String, TopicLayout> openedTopics = new HashMap<>(2);
     private final Map<String, Followed> followed = new HashMap<>(2);
@@ -92,6 +92,7 @@ public final class SubscriberEngine {
     private final ArrayDeque<Item> backlog = new ArrayDeque<>();
     private final Scheduler.DeferredTask drain;
     private final Consumer<SubscriberEngine> onClosed;
+    private Predicate<TopicPartition> isBeingStopped = partition -> false;
     private boolean isPaused;
     private boolean isClosed;
 
@@ -217,7 +218,7 @@ public final class SubscriberEngine {
             }
             retire(partition);
             var fixed = new CompletableFuture<Void>();
-            BooleanSupplier cancel = topics.growth.awaitPartition(
+            BooleanSupplier cancel = topics.growth.awaitPartitionWithoutDeadline(
                     partition.topic(),
                     index,
                     grown -> {
@@ -303,9 +304,7 @@ public final class SubscriberEngine {
         Assignment previous = assignments.get(name);
         retire(name);
         openedTopics.put(topic.name(), topic);
-        Fetcher fetcher = fetchersByGroup.computeIfAbsent(
-                topic.groupOf(index),
-                group -> new Fetcher(scheduler, trusted, routes.takeForReading(group), forks, this));
+        Fetcher fetcher = fetcherWithRoomIn(topic.groupOf(index));
         Cursor cursor;
         try {
             cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
@@ -314,6 +313,7 @@ public final class SubscriberEngine {
         }
         var assignment = new Assignment(topic, cursor, fetcher, start);
         assignments.put(name, assignment);
+        fetcher.partitionCount++;
         if (previous != null
                 && start instanceof Position
                 && start.equals(previous.resumeAt)
@@ -340,6 +340,17 @@ public final class SubscriberEngine {
             fixed.complete(null);
         }
         return fixed;
+    }
+
+    private Fetcher fetcherWithRoomIn(int group) {
+        for (Fetcher fetcher : fetchers) {
+            if (fetcher.route.group == group && fetcher.hasRoom()) {
+                return fetcher;
+            }
+        }
+        var further = new Fetcher(scheduler, trusted, routes.takeForReading(group), forks, this);
+        fetchers.add(further);
+        return further;
     }
 
     /** Goes back to what the application was last given, and has that proved again. */
@@ -502,12 +513,22 @@ public final class SubscriberEngine {
         Assignment assignment = assignments.remove(name);
         if (assignment != null) {
             assignment.isRetired = true;
+            assignment.fetcher.partitionCount--;
             assignment.fetcher.remove(assignment);
         }
     }
 
+    /**
+     * For a caller whose calls wait in a queue before they get here. The hand-over halts at a partition for which this is true, until the
+     * next call that pauses or resumes anything. So such a call must follow whenever the answer changes.
+     */
+    public void haltWhile(Predicate<TopicPartition> isBeingStopped) {
+        this.isBeingStopped = isBeingStopped;
+    }
+
     /** Drops what has been fetched but not handed over, so a paused partition holds no memory and holds up no other. */
     public void pause(TopicPartition partition) {
+        drain.request();
         paused.add(partition);
         Assignment assignment = assignments.get(partition);
         if (assignment != null) {
@@ -520,6 +541,7 @@ public final class SubscriberEngine {
     }
 
     public void resume(TopicPartition partition) {
+        drain.request();
         Assignment assignment = assignments.get(partition);
         if (!paused.remove(partition) || assignment == null || !assignment.isPaused) {
             return;
@@ -537,12 +559,12 @@ public final class SubscriberEngine {
         }
     }
 
-    /** True if a partition that is not paused has stopped with an error, or waits to learn whether it has diverged. */
+    /** True if a partition that is not paused is not being served: it has stopped, it waits for something, or no member has taken it on. */
     public boolean isHeldUp() {
         return awaitsKey
                 || assignments.values().stream()
                         .anyMatch(one -> one.isActive()
-                                ? one.isStopped || one.divergence != null
+                                ? !one.fetcher.isServed(one)
                                 : one.isSetAside && !paused.contains(one.cursor.name));
     }
 
@@ -552,10 +574,10 @@ public final class SubscriberEngine {
     }
 
     public void resumeAll() {
+        drain.request();
         if (isPaused) {
             isPaused = false;
-            drain.request();
-            fetchersByGroup.values().forEach(Fetcher::onResumed);
+            fetchers.forEach(Fetcher::onResumed);
         }
     }
 
@@ -612,15 +634,22 @@ public final class SubscriberEngine {
             handOver();
         } finally {
             // Whatever the handler has thrown, the rest must not wait for another delivery.
-            if (!isPaused() && !backlog.isEmpty()) {
+            if (nextToHandOver() != null) {
                 drain.request();
             }
         }
     }
 
+    private @Nullable Item nextToHandOver() {
+        Item item = isPaused() ? null : backlog.peek();
+        return item != null && item.assignment.isActive() && isBeingStopped.test(item.assignment.cursor.name)
+                ? null
+                : item;
+    }
+
     private void handOver() {
         ClientException lastError = null;
-        for (Item item; !isPaused() && (item = backlog.peek()) != null; ) {
+        for (Item item; (item = nextToHandOver()) != null; ) {
             Message message = item.messages != null && item.assignment.isActive()
                     ? (held != null ? held : item.messages.next())
                     : null;
@@ -729,7 +758,7 @@ public final class SubscriberEngine {
         awaitsKey = false;
         drain.request();
         if (!isPaused) {
-            fetchersByGroup.values().forEach(Fetcher::onResumed);
+            fetchers.forEach(Fetcher::onResumed);
         }
     }
 
@@ -748,11 +777,11 @@ public final class SubscriberEngine {
         awaitingTopic.clear();
         topics.growth.remove(onLayout);
         backlog.clear();
-        for (Fetcher fetcher : fetchersByGroup.values()) {
+        for (Fetcher fetcher : fetchers) {
             fetcher.close();
             routes.giveBack(fetcher.route);
         }
-        fetchersByGroup.clear();
+        fetchers.clear();
         unfinished.values().forEach(result -> scheduler.fail(result, ClientException.closed()));
         List.copyOf(awaitingPartition.keySet()).forEach(this::retire);
         onClosed.accept(this);

@@ -134,7 +134,9 @@ public final class TrustedRoster {
     /** Empty if it has not been told of the partition's topic. */
     public String topicOf(int partition) {
         Map.Entry<Integer, Placement> nearest = topicsByFirstPartition.floorEntry(partition);
-        return nearest != null && nearest.getValue().covers(partition) ? nearest.getValue().topic() : "";
+        return nearest != null && nearest.getValue().covers(partition)
+                ? nearest.getValue().topic()
+                : "";
     }
 
     /** -1 if it has not been told of the partition's topic. */

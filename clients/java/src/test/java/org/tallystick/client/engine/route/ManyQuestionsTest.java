@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.route;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -9,7 +11,7 @@ import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.ToNode;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A client asks about more partitions at once than its links have room for. */
 class ManyQuestionsTest {
     private static final int PARTITIONS = 500;
@@ -54,7 +56,10 @@ class ManyQuestionsTest {
     @Test
     void callersWhoAskTheSameFasterThanItIsAnsweredShareTheirQuestions() {
         countQuestionsOf(ScriptedExchange.HOME);
-        IntStream.range(0, 200).mapToObj(any -> queries.spanOfOffsets(ScriptedExchange.FIRST)).toList().forEach(exchange::await);
+        IntStream.range(0, 200)
+                .mapToObj(any -> queries.spanOfOffsets(ScriptedExchange.FIRST))
+                .toList()
+                .forEach(exchange::await);
 
         assertThat(questionsHeard).isEqualTo(3);
     }
@@ -81,6 +86,8 @@ class ManyQuestionsTest {
     }
 
     private List<CompletableFuture<LogSpan>> askForAll() {
-        return IntStream.range(0, PARTITIONS).mapToObj(index -> queries.spanOfOffsets(new TopicPartition("wide", index))).toList();
+        return IntStream.range(0, PARTITIONS)
+                .mapToObj(index -> queries.spanOfOffsets(new TopicPartition("wide", index)))
+                .toList();
     }
 }

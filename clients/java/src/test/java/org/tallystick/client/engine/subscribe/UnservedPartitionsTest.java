@@ -1,0 +1,67 @@
+package org.tallystick.client.engine.subscribe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.ToClient;
+
+/** A partition is either read, or shown as held up. */
+class UnservedPartitionsTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final ScriptedExchange.App app = exchange.app();
+    private final SubscriberEngine subscriber = app.subscriber();
+
+    @Test
+    void morePartitionsThanOneConnectionTakesAreAllRead() {
+        Topic last = null;
+        for (int member = 0; member < 6; member++) {
+            var command = new CreateTopic("member-" + member + ".wide", 2_750).with(Access.OPEN);
+            last = exchange.await(exchange.appOf(member, "desk").engine.createTopic(command))
+                    .topic();
+            exchange.await(subscriber.subscribe(last.name(), Start.beginning()));
+        }
+        exchange.write(Objects.requireNonNull(last).partitionId(2_749), "in the last");
+        exchange.runFor(1_000);
+
+        assertThat(app.texts()).containsExactly("in the last");
+        assertThat(subscriber.isHeldUp()).isFalse();
+    }
+
+    @Test
+    void aPartitionThatEveryMemberRefusesIsHeldUpUntilOneTakesIt() {
+        exchange.nodes.forEach(node -> node.says = message -> {
+            if (message instanceof ToClient.Subscribed subscribed) {
+                var busy = new ToClient.Failed(subscribed.id(), ScriptedExchange.FIRST_ID, QueryError.BUSY);
+                exchange.afterOneHop(() -> node.sessions.forEach(session -> session.say(busy)));
+            }
+            return message;
+        });
+        exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
+        for (int millis = 0; millis < 3_000; millis++) {
+            exchange.runFor(1);
+            assertThat(subscriber.isHeldUp() || millis < 100).isTrue();
+        }
+
+        exchange.nodes.forEach(node -> node.says = message -> message);
+        exchange.runUntil(() -> !subscriber.isHeldUp());
+    }
+
+    @Test
+    void itIsHeldUpWhileNoMemberCanBeReached() {
+        exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
+        exchange.runFor(1_000);
+        assertThat(subscriber.isHeldUp()).isFalse();
+
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        exchange.runFor(1_000);
+        assertThat(subscriber.isHeldUp()).isTrue();
+    }
+}
