@@ -268,6 +268,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 
 | Page | What went wrong |
 |---|---|
+| [bug-spec-2](bug-spec-2.md) | SPEC-2: a removed user stayed connected, and all others were locked out |
+| [bug-out-2](bug-out-2.md) | OUT-2: a user who was commented out could still log in |
+| [bug-out-8](bug-out-8.md) | OUT-8: a file of users that an editor had saved locked users out |
 | [bug-gw-1](bug-gw-1.md) | GW-1: an idempotent librdkafka producer's record was logged twice |
 | [bug-gw-2](bug-gw-2.md) | GW-2: one lost acknowledgement stopped an idempotent kafkajs producer for good |
 | [bug-gw-3](bug-gw-3.md) | GW-3: librdkafka was told the offsets of other people's records |

@@ -7,7 +7,6 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -160,8 +159,9 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "--users, --certificate and --key go together: passwords never travel without TLS.");
         }
-        if (Files.size(users) == 0) {
-            throw new CommandException(users + " has no users. Add one with `tally gateway add-user`.");
+        if (new Users(users).read().entries().isEmpty()) {
+            throw new CommandException(
+                    users + " has no line in UTF-8 that admits a user. Add one with `tally gateway add-user`.");
         }
         return new LoginPolicy.ByPassword(certificate, key, new Users(users));
     }

@@ -26,6 +26,15 @@ public final class AtomicFile {
      * one that root has rewritten would be closed to its node.
      */
     public static void write(Path file, byte[] content, String permissions) throws IOException {
+        write(file, content, permissions, false);
+    }
+
+    /** Like {@link #write}, but a file that exists keeps its mode and its access list too, so whoever could read it still can. */
+    public static void writeKeepingAccess(Path file, byte[] content, String permissionsIfNew) throws IOException {
+        write(file, content, permissionsIfNew, Files.exists(file));
+    }
+
+    private static void write(Path file, byte[] content, String permissions, boolean keepsAccess) throws IOException {
         boolean exists = Files.exists(file);
         Path target = exists ? file.toRealPath() : file;
         Path folder = SyncedFiles.createFolders(JsonFile.folderOf(target));
@@ -33,9 +42,12 @@ public final class AtomicFile {
         // A temporary file starts out readable by its owner alone.
         Path draft = Files.createTempFile(folder, ".draft", null);
         try {
+            if (keepsAccess) {
+                Files.copy(target, draft, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+            }
             Files.write(draft, content);
             try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-                if (isPosix) {
+                if (isPosix && !keepsAccess) {
                     Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
                 }
                 if (isPosix && exists) {

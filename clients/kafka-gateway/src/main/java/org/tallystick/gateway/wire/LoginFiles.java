@@ -26,6 +26,8 @@ final class LoginFiles implements AutoCloseable {
     private final Users users;
     private final ServerCertificate certificate;
     private final Map<Channel, Login> logins = new ConcurrentHashMap<>();
+    private Set<Integer> wrongLines = Set.of();
+    private boolean wasUnreadable;
 
     /** A slow disk must not hold up a thread that serves sockets. */
     private final ScheduledExecutorService thread =
@@ -35,7 +37,9 @@ final class LoginFiles implements AutoCloseable {
         this.users = files.users();
         this.certificate = new ServerCertificate(files);
         repeat(certificate::reload, "The earlier certificate stays in use");
-        repeat(this::disconnectRemovedUsers, "The users who are connected stay so, and nobody can log in");
+        repeat(
+                this::disconnectRemovedUsers,
+                "Nobody can log in or stay connected until " + users.file() + " can be read");
     }
 
     /** Returns the handler that puts TLS on the connection. */
@@ -67,9 +71,29 @@ final class LoginFiles implements AutoCloseable {
     private void disconnectRemovedUsers() throws IOException {
         var admitted = new HashMap<Channel, Users.Account>();
         logins.forEach((channel, login) -> login.account().ifPresent(account -> admitted.put(channel, account)));
-        Set<String> lines = Set.copyOf(users.lines());
+        Users.Contents contents;
+        try {
+            contents = users.read();
+            wasUnreadable = false;
+        } catch (IOException e) {
+            // Any of them may have been removed. One failure is let pass, as an editor may be replacing the file.
+            if (wasUnreadable) {
+                admitted.keySet().forEach(Channel::close);
+            }
+            wasUnreadable = true;
+            throw e;
+        }
+        for (int line : contents.wrongLines()) {
+            if (!wrongLines.contains(line)) {
+                LOG.warn(
+                        "Line {} of {} admits nobody: it is not as `tally gateway add-user` writes one, or it repeats a name.",
+                        line,
+                        users.file());
+            }
+        }
+        wrongLines = Set.copyOf(contents.wrongLines());
         admitted.forEach((channel, account) -> {
-            if (!lines.contains(account.line())) {
+            if (!account.entry().equals(contents.entries().get(account.name()))) {
                 LOG.warn("Closed a connection of {}, who has been removed or replaced.", account.name());
                 channel.close();
             }

@@ -67,6 +67,22 @@ class GatewayLoginTest {
     }
 
     @Test
+    void nobodyStaysConnectedWhileTheUsersCannotBeRead() throws Exception {
+        Path users = folder.resolve("users");
+        Path copy = Files.copy(users, folder.resolve("users.copy"));
+        Path unreadable = Files.createSymbolicLink(folder.resolve("unreadable"), folder);
+        try (var ana = logIn("ana")) {
+            Files.move(unreadable, users, StandardCopyOption.ATOMIC_MOVE);
+
+            assertThatThrownBy(ana::receive).isInstanceOf(EOFException.class);
+            gateway.awaitOutput("users can be read");
+        } finally {
+            Files.move(copy, users, StandardCopyOption.ATOMIC_MOVE);
+        }
+        logIn("ana").close();
+    }
+
+    @Test
     void aRenewedCertificateIsShownOnceItsKeyIsThereToo() throws Exception {
         gatewayRig.makeCertificate("new-cert.pem", "new-key.pem");
         try (var earlier = logIn("ana")) {

@@ -1,0 +1,73 @@
+package org.tallystick.gateway.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UsersTest {
+    private final Users users;
+    private final String clean;
+
+    UsersTest(@TempDir Path folder) throws IOException {
+        users = new Users(folder.resolve("users"));
+        users.set("ana", "secret", folder.resolve("front desk.profile"));
+        users.set("ben", "secret", folder.resolve("desk.profile"));
+        clean = Files.readString(users.file());
+    }
+
+    @Test
+    void aFileThatAnEditorHasSavedMeansTheSame() throws IOException {
+        Users.Contents before = users.read();
+
+        Files.writeString(users.file(), "\uFEFF" + clean.replace("\n", " \t\r\n\r\n"));
+
+        assertThat(users.read()).isEqualTo(before);
+        assertThat(users.remove("ana")).isTrue();
+        assertThat(users.read().entries()).containsOnlyKeys("ben");
+    }
+
+    @Test
+    void aNoteInAnotherEncodingLocksNobodyOutAndIsKept() throws IOException {
+        Files.writeString(users.file(), "# Zürich\n" + clean, StandardCharsets.ISO_8859_1);
+
+        assertThat(users.remove("ben")).isTrue();
+
+        assertThat(users.read().entries()).containsOnlyKeys("ana");
+        assertThat(Files.readString(users.file(), StandardCharsets.ISO_8859_1)).startsWith("# Zürich\n");
+    }
+
+    @Test
+    void aLineThatIsCommentedOutOrWrongAdmitsNobody() throws IOException {
+        Files.writeString(users.file(), "#" + clean + ";" + clean + "carl salt hash desk.profile\n");
+
+        assertThat(users.accountOf("#ana", "secret")).isEmpty();
+        assertThat(users.read().entries()).containsOnlyKeys("ben");
+        assertThat(users.read().wrongLines()).containsExactly(3, 4, 5);
+    }
+
+    @Test
+    void aNewFileIsPrivateAndAChangeKeepsWhoMayReadIt() throws IOException {
+        assertThat(Files.getPosixFilePermissions(users.file())).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        var forTheGroup = PosixFilePermissions.fromString("rw-r-----");
+        Files.setPosixFilePermissions(users.file(), forTheGroup);
+
+        users.remove("ana");
+
+        assertThat(Files.getPosixFilePermissions(users.file())).isEqualTo(forTheGroup);
+    }
+
+    @Test
+    void aChangeIsRefusedWhileAnotherIsUnderWay() throws IOException {
+        Files.createFile(users.file().resolveSibling("users.lock"));
+
+        assertThatThrownBy(() -> users.remove("ana")).hasMessageContaining("Nothing was changed");
+        assertThat(users.file()).hasContent(clean);
+    }
+}
