@@ -9,7 +9,7 @@ COPY lib /opt/tallystick/lib
 ENV PATH=/opt/tallystick/bin:$PATH
 RUN tally cache
 USER tallystick
-VOLUME /var/lib/tallystick
+VOLUME /var/lib/tallystick /var/lib/tallystick-mark
 EXPOSE 7100 7200
 # The launcher makes way for Java, so SIGTERM reaches the node.
 ENTRYPOINT ["tally"]

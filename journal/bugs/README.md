@@ -481,3 +481,6 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kn-11](bug-kn-11.md) | KN-11: history took 3.4 times its charge in partitions with many rows |
 | [bug-kn-12](bug-kn-12.md) | KN-12: a member with more than about 50 nodes could not be replaced |
 | [bug-kn-13](bug-kn-13.md) | KN-13: an honest leader was accused after a power cut in which it alone had entered the next view |
+| [bug-kb-3](bug-kb-3.md) | KB-3: a recovery dropped what the cold stores held |
+| [bug-kb-1](bug-kb-1.md) | KB-1: snapshots without their marks gave acknowledged offsets to other messages |
+| [bug-store-208](bug-store-208.md) | STORE-208: a node that gave up cold history fetched nothing back |

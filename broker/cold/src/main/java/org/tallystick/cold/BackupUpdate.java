@@ -1,14 +1,22 @@
 package org.tallystick.cold;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallystick.cold.segment.SegmentDirectory;
+import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -17,33 +25,44 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
 
 /**
- * Brings a stopped node's data folder up to its object store, which has deleted what has expired since the folder was backed up. The
- * folder is then like that of a node which has jumped to a trim point, so a recovery needs to know nothing of cold history.
+ * Brings a stopped node's data folder up to its object store, which has deleted what has expired since the folder was backed up, and
+ * holds what has been logged since. The folder is then like that of a node which has caught up from a peer, so a recovery needs to know
+ * nothing of cold history.
  */
-final class BackupUpdate {
+public final class BackupUpdate {
     private static final int REMEMBERED_SIGNATURES = 1024;
+
+    /** 64 TiB of one partition. It ends the listing of a store that makes names up. */
+    private static final int MAX_SEGMENTS = 1 << 22;
 
     private final Store store;
     private final Journal journal;
     private final NodeBucket bucket;
     private final Roster roster;
     private final Verifier verifier;
+    private final Verifier ofKeysInUse;
+    private final boolean ordersGovernance;
+    private final Consumer<String> notes;
 
-    BackupUpdate(Store store, Journal journal, NodeBucket bucket, Roster roster) {
+    BackupUpdate(Store store, Journal journal, NodeBucket bucket, Seat seat, Consumer<String> notes) {
         this.store = store;
         this.journal = journal;
         this.bucket = bucket;
-        this.roster = roster;
+        this.notes = notes;
+        roster = seat.roster();
+        ordersGovernance = seat.ordersGovernance();
+        ofKeysInUse = new Verifier(roster, new ProofCache(REMEMBERED_SIGNATURES));
         // The seal shows that this node once took these proofs. Whether they still convince others is for the plan to
         // say.
         verifier = new Verifier(roster, new ProofCache(REMEMBERED_SIGNATURES)).trustingRetiredKeys();
     }
 
     /** A crash leaves some partitions done and the others as they were, so it is simply run again. */
-    void run() throws IOException {
+    public void dropWhatHasExpired() throws IOException {
         try {
             new GovernanceCopy(store, bucket)
                     .upToLastChangeOf(roster)
@@ -62,10 +81,165 @@ final class BackupUpdate {
         }
     }
 
+    /** Adds all that the store holds beyond the folder's logs, unless a recovery has given it up (P1). It too is run again after a crash. */
+    public void addWhatFollows(JournalRecord.RecoveryStatus status) throws IOException {
+        Inventory inventory = bucket.inventory().with(Inventory.of(store.localLog()));
+        RecoveryBases enacted = inventory.enacted();
+        if (enacted.number() > status.enacted().number()) {
+            journal.appendAndSync(List.of(
+                    new JournalRecord.Amnesia(true),
+                    new JournalRecord.RecoveryStatus(
+                            status.reportedFor(), status.reportCounter(), enacted, status.governanceLostIn(), null)));
+        }
+        dropWhatHasExpired();
+        if (ordersGovernance) {
+            extendGovernance();
+        }
+        for (int partition : inventory.partitions()) {
+            if (partition != Catalog.GOVERNANCE_PARTITION) {
+                extend(partition);
+            }
+        }
+    }
+
+    private void extendGovernance() throws IOException {
+        List<CertifiedRange> stored = new GovernanceCopy(store, bucket).stored();
+        if (stored.stream().anyMatch(range -> range.last().epoch() > roster.epoch())) {
+            notes.accept(
+                    "Cold history is of a later epoch than this node's roster, so not all of it can be used. Unless the members"
+                            + " are going back to this epoch on purpose, update the roster and run this command again.");
+            return;
+        }
+        for (CertifiedRange range : stored) {
+            var _ = append(range);
+        }
+    }
+
+    private void extend(int partition) throws IOException {
+        List<SegmentName> names = bucket.namesFrom(partition, store.height(partition) + 1, MAX_SEGMENTS);
+        // Only the last recovery's segments are sure to be of the branch that the log ended on.
+        SegmentName last = names.stream()
+                .max(Comparator.comparingInt(SegmentName::recovery).thenComparingLong(SegmentName::lastHeight))
+                .orElse(null);
+        if (last != null && restsOnRetiredKeys(last)) {
+            notes.accept("Cold history has partition ID " + partition + " up to height " + last.lastHeight()
+                    + ", but only retired keys vouch for that, so it cannot be used.");
+            return;
+        }
+        appendSegments(partition, names);
+        for (String name : bucket.startsAfter(partition, StartName.ofOwn(store, partition))) {
+            SuppliedRange stored = bucket.start(partition, name).orElse(null);
+            if (stored != null
+                    && stored.range().first().height() > store.height(partition)
+                    && fitsTheRoster(stored)
+                    && isOfAKnownTopic(stored.range())
+                    && (last != null || !restsOnRetiredKeys(stored.range()))) {
+                journal.appendAndSync(List.of(new JournalRecord.Amnesia(true)));
+                beginAt(Objects.requireNonNull(stored.start()), stored.range());
+                appendSegments(partition, names);
+            }
+        }
+        if (last != null
+                && last.lastHeight() > store.height(partition)
+                && last.recovery() >= store.localLog().enactedRecovery().number()) {
+            notes.accept("Cold history has partition ID " + partition + " up to height " + last.lastHeight()
+                    + ", but leads only to height " + store.height(partition)
+                    + ". The rest is lost unless another member holds it."
+                    + " Tell the others before anybody signs.");
+        }
+    }
+
+    /** Whether the log would end in a batch that no plan can keep. */
+    private boolean restsOnRetiredKeys(SegmentName last) throws IOException {
+        try {
+            SegmentDirectory directory = bucket.directoryOf(last);
+            return restsOnRetiredKeys(read(last, directory, directory.blocks().getLast()));
+        } catch (MalformedException damaged) {
+            return false;
+        }
+    }
+
+    private boolean restsOnRetiredKeys(CertifiedRange range) {
+        try {
+            ofKeysInUse.verify(range);
+            return false;
+        } catch (InvalidProofException e) {
+            return e.isOutdated();
+        }
+    }
+
+    /** @param names by their last heights */
+    private void appendSegments(int partition, List<SegmentName> names) throws IOException {
+        int passed = 0;
+        for (long reached = -1; reached < store.height(partition); ) {
+            reached = store.height(partition);
+            while (passed < names.size() && names.get(passed).lastHeight() <= reached) {
+                passed++;
+            }
+            List<SegmentName> near = names.subList(passed, Math.min(names.size(), passed + NodeBucket.MAX_CANDIDATES));
+            for (SegmentName name : ColdLog.holding(near, reached + 1)) {
+                if (store.height(partition) == reached) {
+                    appendSegment(name);
+                }
+            }
+        }
+    }
+
+    private void appendSegment(SegmentName name) throws IOException {
+        int partition = name.partition();
+        long before = store.height(partition);
+        try {
+            SegmentDirectory directory = bucket.directoryOf(name);
+            for (SegmentDirectory.Entry block : directory.blocks()) {
+                if (block.last().height() > store.height(partition) && !append(read(name, directory, block))) {
+                    break;
+                }
+            }
+        } catch (MalformedException damaged) {
+            // Another segment may hold the same heights.
+        }
+        // The store may hold more than the disk can. These have just been read from it and verified.
+        if (store.isShortOfSpace()) {
+            store.localLog().release(partition, before, store.height(partition));
+            var _ = store.diskSpace(ColdHistory.LONGEST_REST_MILLIS);
+        }
+    }
+
+    private CertifiedRange read(SegmentName name, SegmentDirectory directory, SegmentDirectory.Entry block)
+            throws IOException {
+        return directory.bodyOf(
+                block, ByteBuffer.wrap(bucket.blockBytes(name, block.bodyPosition(), block.bodyBytes())));
+    }
+
+    /** Returns false unless the range leads the log on. One that does shows that the folder has forgotten votes (P7). */
+    private boolean append(CertifiedRange range) {
+        ChainHead head = store.localLog().head(range.partition());
+        List<Batch> fresh = SuppliedRange.continuing(head, range.batches());
+        if (fresh.isEmpty()
+                || store.localLog().enactedRecovery().givesUp(range.certificate())
+                || !isOfAKnownTopic(range)
+                || !fitsTheRoster(new SuppliedRange(null, range))) {
+            return false;
+        }
+        var records = new ArrayList<JournalRecord>(List.of(new JournalRecord.Amnesia(true)));
+        records.addAll(recordsOf(new CertifiedRange(fresh, range.certificate())));
+        journal.appendAndSync(records);
+        return true;
+    }
+
+    /** A folder with batches of a topic whose creation is lost could enact no plan. */
+    private boolean isOfAKnownTopic(CertifiedRange range) {
+        return !ordersGovernance
+                || store.height(range.partition()) > 0
+                || range.first().header().governanceHeight() <= store.height(Catalog.GOVERNANCE_PARTITION);
+    }
+
     /** Members may have gone back to an earlier one. */
     private boolean fitsTheRoster(SuppliedRange stored) {
         try {
-            verifier.verify(Objects.requireNonNull(stored.start()));
+            if (stored.start() != null) {
+                verifier.verify(stored.start());
+            }
             verifier.verify(stored.range());
             return true;
         } catch (InvalidProofException e) {

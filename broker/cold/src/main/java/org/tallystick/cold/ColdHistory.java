@@ -26,8 +26,8 @@ import org.tallystick.storage.Store;
  */
 public final class ColdHistory implements AutoCloseable {
 
-    /** The lanes, the audit and the scrub. */
-    public static final int CHORES = MoverLane.LANES + 2;
+    /** The inventory, the lanes, the audit and the scrub. */
+    public static final int CHORES = MoverLane.LANES + 3;
 
     static final long LONGEST_REST_MILLIS = 1000;
 
@@ -46,6 +46,7 @@ public final class ColdHistory implements AutoCloseable {
     }
 
     private final ColdParts parts;
+    private final InventoryKeeper inventory;
     private final Map<Integer, Mover> movers = new ConcurrentHashMap<>();
 
     /** @param warnings takes what an operator should know. During an outage there are many */
@@ -54,6 +55,7 @@ public final class ColdHistory implements AutoCloseable {
         var bucket = new NodeBucket(cold, seat, counters);
         var log = new ColdLog(bucket, store, cold.settings());
         parts = new ColdParts(store, bucket, log, new SegmentCutter(store, cold.settings()), cold.settings(), counters);
+        inventory = new InventoryKeeper(parts, seat.ordersGovernance());
         store.localLog().readOnFrom(log);
     }
 
@@ -113,6 +115,7 @@ public final class ColdHistory implements AutoCloseable {
         var audit = new ColdAudit(parts, partition -> moverOf(partition).uploader());
         var scrub = new ColdScrub(parts, audit);
         var attempts = new ArrayList<Attempt>();
+        attempts.add((nowMillis, _) -> inventory.step(nowMillis));
         IntStream.range(0, MoverLane.LANES)
                 .forEach(lane -> attempts.add(new MoverLane(lane, parts, this::moverOf)::step));
         attempts.add((_, _) -> isCatchingUp.getAsBoolean() ? LONGEST_REST_MILLIS : audit.step());

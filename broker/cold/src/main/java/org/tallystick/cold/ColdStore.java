@@ -16,18 +16,9 @@ public record ColdStore(ObjectStore objects, Seal seal, ColdSettings settings) i
                 .readOnFrom(new ColdLog(new NodeBucket(this, seat, new ColdCounters(_ -> {})), store, settings));
     }
 
-    /**
-     * For a recovery, after {@link #serveReadsOf}. See {@link BackupUpdate}. Open the store anew to see the result. An outage is only
-     * noted, since a folder that is no backup needs none of this.
-     */
-    public void updateBackup(Store store, Journal journal, Seat seat, Consumer<String> notes) {
-        try {
-            new BackupUpdate(store, journal, new NodeBucket(this, seat, new ColdCounters(_ -> {})), seat.roster())
-                    .run();
-        } catch (IOException e) {
-            notes.accept("Cold history cannot be read (" + e.getMessage()
-                    + "). If this data folder is from a backup, run this command again once it can, before you go on.");
-        }
+    /** For a recovery, after {@link #serveReadsOf}. Open the store anew to see the result. */
+    public BackupUpdate updateOf(Store store, Journal journal, Seat seat, Consumer<String> notes) {
+        return new BackupUpdate(store, journal, new NodeBucket(this, seat, new ColdCounters(_ -> {})), seat, notes);
     }
 
     /** Tries all that the node will do with the store, on an object of its own. It leaves nothing behind. */

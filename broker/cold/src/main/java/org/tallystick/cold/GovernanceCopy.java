@@ -13,7 +13,7 @@ import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.storage.Store;
 
 /**
- * The governance log in the object store, as far as the roster's last change. A stored trim point proves nothing to members who have
+ * The governance log in the object store: all of it in group 0, and elsewhere as far as the roster's last change. A stored trim point proves nothing to members who have
  * lost the change that began its epoch, and a backup may be older than that. Each object is one range, named by the height before it.
  */
 final class GovernanceCopy {
@@ -33,19 +33,28 @@ final class GovernanceCopy {
         return head == 0 ? 0 : ownBatch(head).epoch();
     }
 
-    /** Reads the copy through until it is in that epoch, and writes what is missing or of another branch. */
-    void keepUpTo(int epoch) throws IOException {
+    /**
+     * Reads the copy through until it is in that epoch, and writes what is missing or of another branch. Returns the height reached.
+     *
+     * @param afterHeight 0, or what this has returned before
+     */
+    long keep(long afterHeight, int epoch) throws IOException {
         long head = store.height(LOG);
-        int reachedEpoch = 0;
-        for (long reached = 0; reachedEpoch < epoch && reached < head; ) {
+        long reached = afterHeight;
+        for (int reachedEpoch = 0; reachedEpoch < epoch && reached < head; ) {
             CertifiedRange range = storedAfter(reached, head).orElse(null);
             if (range == null) {
                 bucket.putGovernance(store.read(LOG, reached, Limits.MIB).orElseThrow());
                 range = storedAfter(reached, head).orElseThrow(bucket::notGivenBack);
             }
+            if (range.last().height() > store.height(LOG)) {
+                // Its end has not been compared with the log, which may yet go another way.
+                break;
+            }
             reached = range.last().height();
             reachedEpoch = range.last().epoch();
         }
+        return reached;
     }
 
     private Optional<CertifiedRange> storedAfter(long height, long head) throws IOException {
@@ -53,6 +62,17 @@ final class GovernanceCopy {
             long common = Math.min(head, range.last().height());
             return range.batches().get((int) (common - height - 1)).isSameAs(ownBatch(common));
         });
+    }
+
+    /** The stored ranges in their order, as far as none is missing. The later ones may be of another branch. */
+    List<CertifiedRange> stored() throws IOException {
+        var ranges = new ArrayList<CertifiedRange>();
+        for (Optional<CertifiedRange> next = bucket.governanceAfter(0);
+                next.isPresent();
+                next = bucket.governanceAfter(next.get().last().height())) {
+            ranges.add(next.get());
+        }
+        return ranges;
     }
 
     /** What leads from the folder's log to that change. Empty unless the hashes link the two, so nothing of a lost branch is returned. */
@@ -66,11 +86,7 @@ final class GovernanceCopy {
         }
         var ranges = new ArrayList<CertifiedRange>();
         Batch last = ownBatch(head);
-        for (long reached = 0; reached < change.batch().height(); ) {
-            CertifiedRange stored = bucket.governanceAfter(reached).orElse(null);
-            if (stored == null) {
-                break;
-            }
+        for (CertifiedRange stored : stored()) {
             var fresh = new ArrayList<Batch>();
             for (Batch batch : stored.batches()) {
                 if (batch.follows(last) && batch.height() <= change.batch().height()) {
@@ -84,7 +100,6 @@ final class GovernanceCopy {
             } else if (!fresh.isEmpty()) {
                 ranges.add(new CertifiedRange(fresh, stored.certificate()));
             }
-            reached = stored.last().height();
         }
         return List.of();
     }

@@ -168,6 +168,15 @@ final class NodeBucket {
         delete(startFolderOf(partition) + name);
     }
 
+    void putInventory(Inventory inventory) throws IOException {
+        store(inventoryKey(), seal.close(inventoryKey(), inventory.encode()));
+    }
+
+    Inventory inventory() throws IOException {
+        return sealed(Catalog.GOVERNANCE_PARTITION, "the inventory", inventoryKey(), Inventory::read)
+                .orElse(Inventory.EMPTY);
+    }
+
     void putGovernance(CertifiedRange range) throws IOException {
         String key = governanceKeyOf(range.first().height() - 1);
         store(key, seal.close(key, range.encode()));
@@ -285,5 +294,9 @@ final class NodeBucket {
 
     private String stampFolder() {
         return prefix + "seals/";
+    }
+
+    private String inventoryKey() {
+        return prefix + "inventory";
     }
 }

@@ -46,7 +46,7 @@ final class StartKeeper {
 
     private void keepGovernanceUpTo(int epoch) throws IOException {
         if (epoch > keptEpoch) {
-            governance.keepUpTo(epoch);
+            var _ = governance.keep(0, epoch);
             keptEpoch = epoch;
         }
     }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.cold.objects.FolderObjects;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
@@ -25,12 +27,17 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 
 class ColdFolderTest extends ColdHistoryContract {
+    /** Even the smallest segment is uploaded by then. */
+    private static final long DAY_MILLIS = 86_400_000;
+
     @Override
     ObjectStore emptyStore(Path scratch) throws IOException {
         return new FolderObjects(Files.createDirectory(scratch.resolve("cold")));
@@ -172,6 +179,7 @@ class ColdFolderTest extends ColdHistoryContract {
 
         assertThat(objects.keys)
                 .satisfiesExactly(
+                        key -> assertThat(key).endsWith("/inventory"),
                         key -> assertThat(key).contains("/seals/"),
                         key -> assertThat(key).endsWith(StartName.ofOwn(node.store, PARTITION)));
     }
@@ -249,16 +257,78 @@ class ColdFolderTest extends ColdHistoryContract {
         assertThat(objects.segments()).doesNotContain(segments.getFirst());
     }
 
-    @Test
-    void anOutageDoesNotStopARecoveryAndIsNotedOnce() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecoveryTakesAllThatTheStoreHoldsBeyondABackupOrAnEmptyFolder(boolean isEmpty) throws IOException {
         grow(1, Retention.DEFAULT);
+        List<List<JournalRecord>> backup = isEmpty ? List.of() : List.copyOf(log.flushes);
+        grow(3, Retention.DEFAULT);
+        node.pass(DAY_MILLIS);
+
+        recoverFrom(backup);
+
+        assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
+        assertThat(node.store.recovered().hasAmnesia()).isTrue();
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
+    void aRecoveryCrossesWhatHasExpiredBetweenABackupAndItsStore() throws IOException {
+        grow(1, Retention.DEFAULT);
+        List<List<JournalRecord>> backup = List.copyOf(log.flushes);
+        grow(6, new Retention(Retention.UNLIMITED, 1_500_000));
+        node.pass(DAY_MILLIS);
+        assertThat(log.store.startHeight(PARTITION)).isGreaterThan(900);
+
+        recoverFrom(backup);
+
+        assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
+        assertThat(node.store.startHeight(PARTITION)).isEqualTo(log.store.startHeight(PARTITION));
+    }
+
+    @Test
+    void aRecoveryDoesNotBringBackWhatAnEarlierOneGaveUp() throws IOException {
+        grow(1, Retention.DEFAULT);
+        node.pass(DAY_MILLIS);
+        long kept = log.head().height();
+        var survivors = new ArrayList<>(log.flushes);
+        var bases = new RecoveryBases(1, List.of(RecoveryBases.Base.of(Leaf.of(0, log.batches.getLast()))));
+        survivors.add(List.of(new JournalRecord.RecoveryStatus(0, 0, bases)));
+        grow(2, Retention.DEFAULT);
+        restartOn("after-the-loss", ColdNode.SEAL);
+        survivors.forEach(node.store::appendAndSync);
+        node.pass(UPLOAD_MILLIS);
+
+        recoverFrom(List.of());
+
+        assertThat(node.store.height(PARTITION)).isEqualTo(kept);
+        assertThat(node.store.recovered().recovery().enacted()).isEqualTo(bases);
+    }
+
+    private void recoverFrom(List<List<JournalRecord>> backup) throws IOException {
+        restartOn("restored", ColdNode.SEAL);
+        backup.forEach(node.store::appendAndSync);
         var notes = new ArrayList<String>();
-        objects.isDown = true;
-
         new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
-                .updateBackup(node.store, node.store, log.seat(), notes::add);
+                .updateOf(node.store, node.store, log.seat(), notes::add)
+                .addWhatFollows(JournalRecord.RecoveryStatus.NONE);
+        assertThat(notes).isEmpty();
+        restartOn("restored", ColdNode.SEAL);
+    }
 
-        assertThat(notes).singleElement().asString().contains("it is down", "run this command again");
+    @Test
+    void aNodeThatGivesUpColdHistoryFetchesItBackWithoutAReaderOrTheScrub() throws IOException {
+        grow(4, Retention.DEFAULT);
+        goCold();
+        node.close();
+        node = new ColdNode(folder.resolve("data"), log, null, ColdNode.SEAL);
+
+        assertThat(node.store.findHoles(1000)).isTrue();
+        assertThat(node.store.damage()).isNotEmpty();
+        node.repair();
+
+        assertThat(node.firstOnDisk()).isEqualTo(1);
+        assertThatAllIsAnsweredAsByThePeer();
     }
 
     @Test

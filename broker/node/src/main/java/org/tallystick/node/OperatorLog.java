@@ -67,7 +67,7 @@ final class OperatorLog implements NodeObserver {
             LOG.info("All known damage has been repaired with certified copies from other members, or has expired.");
         } else if (!isDamaged) {
             LOG.warn(
-                    "Part of this node's log is damaged. Readers are sent to other members, and it is fetching a good copy. Check the disk.");
+                    "Part of this node's log is damaged or missing. Readers are sent to other members, and it is fetching a good copy. Check the disk. If you have given up cold history, keep the store until this node is ready.");
         }
         isDamaged = !places.isEmpty();
     }

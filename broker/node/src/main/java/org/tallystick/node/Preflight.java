@@ -32,6 +32,9 @@ public final class Preflight {
         requireOwn("peerListen", config.peerListen());
         requireOwn("clientListen", config.clientListen());
         requireWritable(config.dataFolder());
+        if (Files.exists(config.markFolder())) {
+            RollbackMark.requireWritable(RollbackMark.fileOf(config));
+        }
         requireResources(config);
         Seat seat = config.seat();
         return """

@@ -38,8 +38,7 @@ class RollbackMarkTest {
 
         Files.write(mark(), earlierMark);
         assertThat(startsWithAmnesia()).isFalse();
-        Files.write(mark(), new byte[0]);
-        assertThat(startsWithAmnesia()).isFalse();
+
         assertThat(warnings).isEmpty();
     }
 
@@ -66,7 +65,7 @@ class RollbackMarkTest {
     @Test
     void soHasABackupOnANewMachine() throws Exception {
         startsWithAmnesia();
-        Thread.sleep(1_100); // Dates of birth are compared in seconds.
+
         putInPlace(copyOf(config.dataFolder()), config.dataFolder());
         Files.delete(mark());
 
@@ -82,25 +81,47 @@ class RollbackMarkTest {
         startsWithAmnesia();
         byte[] asAPowerCutLeavesIt = Files.readAllBytes(mark());
         startsWithAmnesia();
-        Thread.sleep(1_100);
+
         putInPlace(copyOf(config.dataFolder()), config.dataFolder());
         Files.write(mark(), isOutdated ? outdated : asAPowerCutLeavesIt);
 
         assertThat(startsWithAmnesia()).isEqualTo(isOutdated);
     }
 
-    @Test
-    void aContainerThatKeepsOrCanWriteOnlyItsDataFolderForgetsNothing() throws IOException {
+    /** A snapshot of a volume cannot be told from the folder itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soHasAnyFolderWhoseMarkIsMissingOrDamaged(boolean isMissing) throws IOException {
         startsWithAmnesia();
         Files.delete(mark());
-        assertThat(startsWithAmnesia()).isFalse();
-        assertThat(warnings).isEmpty();
+        if (!isMissing) {
+            Files.createFile(mark());
+        }
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
+    void aNodeThatCannotWriteItsMarkDoesNotStartAndForgetsNothing() throws IOException {
+        startsWithAmnesia();
+        Path aside = Files.move(mark(), root.resolve("aside"));
+        Files.createDirectory(mark()); // Permissions would not stop root.
+
+        assertThatThrownBy(this::startsWithAmnesia).hasMessageContaining("\"markFolder\"");
+        assertThatThrownBy(() -> Preflight.check(config)).hasMessageContaining("\"markFolder\"");
 
         Files.delete(mark());
-        Files.createDirectory(mark()); // Permissions would not stop root.
+        Files.move(aside, mark());
         assertThat(startsWithAmnesia()).isFalse();
-        assertThat(startsWithAmnesia()).isFalse();
-        assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("\"markFolder\""));
+    }
+
+    @Test
+    void aReportOnANewMachineLeavesAMarkSoThatItCanBeRepeated() throws IOException {
+        startsWithAmnesia();
+        Files.delete(mark());
+        var recovery = new NodeRecovery(config, root.resolve("recovery"), _ -> {});
+
+        assertThat(recovery.report(1)).isEqualTo(recovery.report(1));
     }
 
     @Test

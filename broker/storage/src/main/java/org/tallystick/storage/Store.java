@@ -35,6 +35,7 @@ import org.tallystick.storage.history.HeightSearch;
 import org.tallystick.storage.history.HistoryProofs;
 import org.tallystick.storage.history.HistoryRepair;
 import org.tallystick.storage.history.HistoryScrub;
+import org.tallystick.storage.history.HoleSurvey;
 import org.tallystick.storage.history.LocalLog;
 import org.tallystick.storage.history.RangeReader;
 import org.tallystick.storage.history.ScrubProgress;
@@ -59,6 +60,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final HeightSearch heightSearch;
     private final HistoryProofs historyProofs;
     private final HistoryScrub historyScrub;
+    private final HoleSurvey holeSurvey;
     private final HistoryRepair historyRepair;
     private final LocalLog localLog;
     private final BackgroundWork backgroundWork;
@@ -86,6 +88,7 @@ public final class Store implements Journal, History, AutoCloseable {
         heightSearch = new HeightSearch(blocks);
         historyProofs = new HistoryProofs(blocks);
         historyScrub = new HistoryScrub(blocks, outcome.stateFiles(), disk, outcome.stamp(), () -> append(List.of()));
+        holeSurvey = new HoleSurvey(blocks);
         localLog = new LocalLog(blocks);
         historyRepair = new HistoryRepair(blocks, localLog);
         backgroundWork = new BackgroundWork(disk, seat, outcome, localLog, options, background, writeFailure);
@@ -207,6 +210,11 @@ public final class Store implements Journal, History, AutoCloseable {
     /** Reads about this much more of the log, going on from last time, also across a restart. It adds to {@link #damage}. */
     public ScrubProgress scrub(int maxBytes) {
         return writeFailure.guard(() -> historyScrub.step(maxBytes, notes));
+    }
+
+    /** Looks for missing history in so many more blocks' places, and adds it to {@link #damage}. True once it has looked everywhere. */
+    public boolean findHoles(int lookUps) {
+        return holeSurvey.step(lookUps);
     }
 
     /** The heights after which to ask peers for a good copy. An item goes when it is repaired or trimmed. */

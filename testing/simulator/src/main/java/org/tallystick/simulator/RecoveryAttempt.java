@@ -348,7 +348,7 @@ final class RecoveryAttempt {
         // The approvals are by the latest keys, so every operator needs that roster, and not only the first after a
         // change.
         machine.storage().keep(roster());
-        machine.updateFromColdHistory(false);
+        machine.dropWhatHasExpired();
         if (!machine.isHonest()) {
             try {
                 machine.whileStopped(this::enactOn);

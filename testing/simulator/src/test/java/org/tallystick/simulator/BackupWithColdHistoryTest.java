@@ -22,6 +22,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.machine.SimulatedBucket;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Milestone;
@@ -51,7 +52,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     @ValueSource(ints = {1, 3, 7})
     void aRecoveryKeepsAllOfTheBackupThatHasNotExpired(int restored) {
         publishAndCool(RETAINED_MESSAGES / 2);
-        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), backedUp));
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), sent.size()));
         assertThat(unexpired).hasSizeGreaterThan(5);
 
         recoverFromBackups(restored);
@@ -104,6 +105,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     @Test
     void enactingMakesUpForReportsThatWereMadeWithoutTheStores() {
         publishAndCool(RETAINED_MESSAGES / 2);
+        sent.subList(backedUp, sent.size()).clear();
         List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), backedUp));
         reporting = RecoveryAttempt::reportAsItIs;
 
@@ -144,7 +146,8 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         hurry.run();
         publishUntilTrimmedTo(head);
 
-        recover(List.of(late), all, _ -> {});
+        sent.subList(backedUp, sent.size()).clear();
+        recover(List.of(late), all, _ -> all.forEach(this::loseSegmentsAndInventory));
 
         assertThat(readOnlyAt(CUSTOMS).texts()).containsExactly(sent.getLast());
     }
@@ -188,7 +191,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     void aChangeOfTheRosterSinceTheBackupsIsKept(int restored) {
         rotateKeysOf(NORTH_PORT);
         publishAndCool(RETAINED_MESSAGES / 2);
-        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), backedUp));
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), sent.size()));
 
         recoverFromBackups(restored);
 
@@ -209,11 +212,16 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         publishAndCool(1);
         backUp(all);
         publishAndCool(RETAINED_MESSAGES / 2);
-        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), backedUp));
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), sent.size()));
 
         recoverFromBackups(restored);
 
         assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
+    }
+
+    private void loseSegmentsAndInventory(SimulatedMachine machine) {
+        SimulatedBucket bucket = Objects.requireNonNull(machine.storage().bucket());
+        bucket.lose(key -> !key.contains("/starts/") && !key.contains("/seals/"));
     }
 
     private Topic boundedTopic(String name) {
@@ -304,7 +312,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         takingPart.forEach(attempt::enact);
         attempt.onEnactedEverywhere();
         all.forEach(SimulatedMachine::start);
-        sent.subList(backedUp, sent.size()).clear();
+
         exchange.runUntilCaughtUp(all);
     }
 

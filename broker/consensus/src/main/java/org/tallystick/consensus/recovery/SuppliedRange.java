@@ -54,7 +54,7 @@ public record SuppliedRange(@Nullable LogStart start, CertifiedRange range) impl
     }
 
     /** Those of these linked batches that lie above the head, if they follow it. */
-    static List<Batch> continuing(ChainHead head, List<Batch> batches) {
+    public static List<Batch> continuing(ChainHead head, List<Batch> batches) {
         List<Batch> above =
                 batches.stream().filter(batch -> batch.height() > head.height()).toList();
         return !above.isEmpty() && head.isFollowedBy(above.getFirst().header()) ? above : List.of();

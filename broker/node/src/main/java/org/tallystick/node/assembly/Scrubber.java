@@ -31,6 +31,8 @@ public final class Scrubber implements RepairFetcher.Damaged {
         public static final Rate DEFAULT = new Rate(16L * Limits.MIB, Limits.MIB, Duration.ofMinutes(30));
     }
 
+    private static final int LOOK_UPS_PER_STEP = 1 << 17;
+
     private final Store store;
     private final Platform platform;
     private final Worker worker;
@@ -40,6 +42,7 @@ public final class Scrubber implements RepairFetcher.Damaged {
     private final Consumer<LogStart> onPeersStart;
     private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
     private volatile int damageWaiting;
+    private volatile boolean isSurveyed;
     private long roundsBefore = -1;
 
     Scrubber(
@@ -59,12 +62,17 @@ public final class Scrubber implements RepairFetcher.Damaged {
         Gauge.builder("scrub.partitions-done", () -> progress.partitionsDone()).register(meters);
         Gauge.builder("scrub.partitions", () -> progress.partitions()).register(meters);
         Gauge.builder("scrub.bytes-checked", () -> progress.bytesChecked()).register(meters);
+        Gauge.builder("scrub.seeking-holes", () -> isSurveyed ? 0 : 1).register(meters);
         Gauge.builder("scrub.damage-waiting", () -> damageWaiting).register(meters);
     }
 
     void start() {
         rest();
-        worker.every(Duration.of(NodeDurations.UPKEEP_MICROS, ChronoUnit.MICROS), this::askForRepairs);
+        worker.every(Duration.of(NodeDurations.UPKEEP_MICROS, ChronoUnit.MICROS), () -> {
+            boolean isThrough = store.findHoles(LOOK_UPS_PER_STEP);
+            askForRepairs();
+            isSurveyed = isThrough;
+        });
     }
 
     /** Takes an inspected reply to a query for repairs. Any thread may call this. */

@@ -206,8 +206,14 @@ public final class HealthSampler {
         if (farBehind > 0) {
             return Optional.of("It is seconds behind the others in " + farBehind + " of its partitions.");
         }
-        if (meters.find("disk.refusing").gauges().stream().anyMatch(refusing -> refusing.value() != 0)) {
+        if (isRaised("disk.refusing")) {
             return Optional.of("Its disk is nearly full.");
+        }
+        if (isRaised("scrub.seeking-holes")) {
+            return Optional.of("It is checking that it has all its history.");
+        }
+        if (isRaised("scrub.damage-waiting")) {
+            return Optional.of("It lacks part of its history, and is fetching that from the other members.");
         }
         if (!status.voting().get(self)) {
             return Optional.of("It cannot vote with the others. Its clock may be wrong.");
@@ -217,6 +223,10 @@ public final class HealthSampler {
                     "Its group has no member to spare: " + status.voters() + " of " + members + " can vote.");
         }
         return Optional.empty();
+    }
+
+    private boolean isRaised(String gauge) {
+        return meters.find(gauge).gauges().stream().anyMatch(found -> found.value() != 0);
     }
 
     private void look(Replica replica) {

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
@@ -84,9 +83,11 @@ public final class NodeRecovery {
 
     /** Halts the node and writes its report. The recovery excuses a restore before this, and no later one. */
     public Reported report(int number) throws IOException {
-        updateFromColdHistory();
-        var mark = new RollbackMark(config, _ -> {});
-        return onStoppedNode(store -> mark.settle(store, store.recovered()), replica -> {
+        var _ = onDataFolder((store, cold) -> {
+            RecoveredState state = new RollbackMark(config, _ -> {}).settle(store, store.recovered());
+            return addColdHistory(store, cold, state);
+        });
+        return onStoppedNode(replica -> {
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
@@ -100,7 +101,9 @@ public final class NodeRecovery {
 
     /** Writes the certified batches that too few of the folder's reports reach. Returns the size of the file. */
     public long supply() throws IOException {
-        updateFromColdHistory();
+        if (config.cold() != null) {
+            var _ = onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered()));
+        }
         return onStoppedNode(replica -> {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
@@ -201,7 +204,7 @@ public final class NodeRecovery {
 
     public Enacted enact() throws IOException {
         RecoveryFolder.Approved approved = folder.approved();
-        updateFromColdHistory();
+        dropWhatHasExpired();
         return onStoppedNode(replica -> {
             RecoveryPlan plan = approved.recovery().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
@@ -234,22 +237,50 @@ public final class NodeRecovery {
     }
 
     private <T> T onStoppedNode(Step<T> step) throws IOException {
-        return onStoppedNode(Store::recovered, step);
-    }
-
-    private <T> T onStoppedNode(Function<Store, RecoveredState> stateOf, Step<T> step) throws IOException {
         return onDataFolder(
-                (store, _) -> step.takeOn(new StoppedReplica(seat, stateOf.apply(store), journalOf(store), store)));
+                (store, _) -> step.takeOn(new StoppedReplica(seat, store.recovered(), journalOf(store), store)));
     }
 
-    /** A backup's cold history has been trimmed since. Each step does this, as the store may have been down for an earlier one. */
-    private void updateFromColdHistory() throws IOException {
-        if (config.cold() != null && Files.exists(config.dataFolder())) {
+    /** Returns false if there is none to be read. A folder that is neither restored nor empty holds all that its store does. */
+    private boolean addColdHistory(Store store, @Nullable ColdStore cold, RecoveredState state) {
+        try {
+            if (cold != null) {
+                cold.updateOf(store, journalOf(store), seat, notes).addWhatFollows(state.recovery());
+            }
+            return cold != null;
+        } catch (IOException e) {
+            if (state.hasAmnesia() || state.partitions().isEmpty()) {
+                throw new ConfigException(
+                        "Cold history cannot be read (" + e.getMessage()
+                                + "), and may hold messages that this restored or"
+                                + " empty data folder lacks. No file was written. Run this command again once it can be read. Only if the store is lost"
+                                + " for good, take \"cold\" out of the configuration for this command.",
+                        e);
+            }
+            noteOutage(e);
+            return false;
+        }
+    }
+
+    /** The plan is signed by now, so the folder takes nothing that would lead beyond it. */
+    private void dropWhatHasExpired() throws IOException {
+        if (config.cold() != null) {
             var _ = onDataFolder((store, cold) -> {
-                Objects.requireNonNull(cold).updateBackup(store, journalOf(store), seat, notes);
+                try {
+                    Objects.requireNonNull(cold)
+                            .updateOf(store, journalOf(store), seat, notes)
+                            .dropWhatHasExpired();
+                } catch (IOException e) {
+                    noteOutage(e);
+                }
                 return true;
             });
         }
+    }
+
+    private void noteOutage(IOException outage) {
+        notes.accept("Cold history cannot be read (" + outage.getMessage()
+                + "). If this data folder is from a backup, run this command again once it can, before you go on.");
     }
 
     private static Journal journalOf(Store store) {

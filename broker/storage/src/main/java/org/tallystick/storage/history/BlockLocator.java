@@ -140,7 +140,8 @@ public final class BlockLocator {
         return blocks;
     }
 
-    private @Nullable ColdTier coldFor(int partition) {
+    @Nullable
+    ColdTier coldFor(int partition) {
         return partition == Catalog.GOVERNANCE_PARTITION ? null : cold;
     }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.archive.TrimState;
@@ -50,6 +51,10 @@ public final class LocalLog implements TrimState {
     /** The time of the last batch that is trimmed. */
     public long startMillis(int partition) {
         return storeState.bounds(partition).start().timeMillis();
+    }
+
+    public ChainHead head(int partition) {
+        return storeState.bounds(partition).head();
     }
 
     public LogSize size(int partition) {

@@ -21,7 +21,6 @@ import org.tallystick.faults.FaultyExchange;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
-import org.tallystick.node.RollbackMark;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
@@ -78,11 +77,7 @@ class HaltedGroupTest {
             exchange.local().startAll();
             start("publish releases").type("after the recovery\n").finish().succeeded();
 
-            // Containers may keep nothing but their data folders.
             exchange.local().killAll();
-            for (int node : all) {
-                Files.delete(RollbackMark.fileOf(NodeConfig.read(files.configFile(node))));
-            }
             exchange.local().startAll();
             start("publish releases").type("after the restart\n").finish().succeeded();
         }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.cold.ColdStore;
@@ -169,5 +170,9 @@ public final class SimulatedBucket implements ObjectStore {
         if (refuses) {
             throw new IOException("The store is " + state);
         }
+    }
+
+    public void lose(Predicate<String> keys) {
+        List.copyOf(objects.keySet()).stream().filter(keys).forEach(this::drop);
     }
 }

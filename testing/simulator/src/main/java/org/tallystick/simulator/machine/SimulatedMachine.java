@@ -1,5 +1,6 @@
 package org.tallystick.simulator.machine;
 
+import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.BackupUpdate;
 import org.tallystick.cold.ColdCounters;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
@@ -90,14 +92,33 @@ public final class SimulatedMachine {
      * @param needsAllHistory if not, only the operator of a restored folder waits for an object store that is down
      */
     public void updateFromColdHistory(boolean needsAllHistory) {
+        updateFromColdHistory(needsAllHistory, true);
+    }
+
+    /** What an enactment does in its place. */
+    public void dropWhatHasExpired() {
+        updateFromColdHistory(false, false);
+    }
+
+    private void updateFromColdHistory(boolean needsAllHistory, boolean addsWhatFollows) {
         SimulatedBucket bucket = storage.bucket();
         if (bucket != null) {
             if (needsAllHistory || storage.hasLostADisk()) {
                 bucket.endOutage();
             }
-            var _ = onDisk((store, _) -> {
-                bucket.open().updateBackup(store, records -> storage.append(store, records), seatNow(), _ -> {});
-                return true;
+            var _ = onDisk((store, recovered) -> {
+                BackupUpdate update =
+                        bucket.open().updateOf(store, records -> storage.append(store, records), seatNow(), _ -> {});
+                try {
+                    if (addsWhatFollows) {
+                        update.addWhatFollows(recovered.recovery());
+                    } else {
+                        update.dropWhatHasExpired();
+                    }
+                    return true;
+                } catch (IOException outage) {
+                    return false;
+                }
             });
         }
     }
