@@ -56,33 +56,34 @@ final class Certification {
         listener.onCertified(partition, path);
     }
 
-    /**
-     * Takes a peer's range, or else takes the partition up at the peer's trim point. A range that cannot be adopted shows that the
-     * chain which the replica backs is shorter than it or contradicts it, and so may be dropped.
-     */
+    /** Takes a peer's range, or else takes the partition up at the peer's trim point. */
     boolean adopt(Partition partition, CertifiedRange range, @Nullable LogStart start) {
-        int epoch = range.last().header().epoch();
-        if (adopt(partition, range.certificate(), range.batches(), epoch, Holdings.NOBODY)) {
-            return true;
-        }
         if (start == null
                 || start.snapshot().height() <= partition.certifiedHeight()
                 || !start.isFollowedBy(range.first())) {
-            return false;
+            return adopt(partition, range);
         }
-        jump(partition, range, () -> partition.skipTo(start));
+        adoptOrJump(partition, range, () -> partition.skipTo(start));
         return true;
     }
 
-    /** Takes the partition up at a point of this node's own cold history, if the peer's range begins with the checkpoint that proves it. */
+    /** The same for a point of this node's own cold history, if the peer's range begins with the checkpoint that proves it. */
     void resume(Partition partition, CertifiedRange range, ResumePoint point) {
         if (point.head().height() > partition.certifiedHeight() && point.isProvenBy(range.first())) {
-            jump(partition, range, () -> partition.resumeAt(point));
+            adoptOrJump(partition, range, () -> partition.resumeAt(point));
         }
     }
 
-    private void jump(Partition partition, CertifiedRange range, Runnable toItsParent) {
-        if (!isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {
+    private boolean adopt(Partition partition, CertifiedRange range) {
+        return adopt(partition, range.certificate(), range.batches(), range.last().header().epoch(), Holdings.NOBODY);
+    }
+
+    /**
+     * A jump drops the chain that the replica backs, which may end in its view's base. So it is made only if the range cannot be
+     * adopted, which shows that this chain is shorter than the range or contradicts it (P2).
+     */
+    private void adoptOrJump(Partition partition, CertifiedRange range, Runnable toItsParent) {
+        if (!adopt(partition, range) && !isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {
             // It is not judged again: between the jump and the certificate, the head would pass for a lost one.
             toItsParent.run();
             listener.onProof(partition, range.certificate(), range.batches());
