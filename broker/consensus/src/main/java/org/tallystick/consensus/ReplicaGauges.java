@@ -15,7 +15,6 @@ import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PreferredLeaders;
 import org.tallystick.consensus.health.Strain;
 import org.tallystick.consensus.intake.RequestTimers;
-import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 
@@ -66,9 +65,12 @@ public final class ReplicaGauges {
     /** The number of its last recovery if the governance log does not list that, or 0. */
     public int unloggedRecovery() {
         int number = core.recovery().enacted().number();
-        boolean isLogged = partitions.catalog().recoveries().all().stream()
-                .map(ApprovedRecovery::plan)
-                .anyMatch(plan -> plan.group() == env.seat().groupId() && plan.number() == number);
+        boolean isLogged = partitions
+                .catalog()
+                .recoveries()
+                .numbered(env.seat().groupId(), number)
+                .findFirst()
+                .isPresent();
         return isLogged ? 0 : number;
     }
 

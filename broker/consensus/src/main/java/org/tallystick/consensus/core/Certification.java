@@ -75,7 +75,12 @@ final class Certification {
     }
 
     private boolean adopt(Partition partition, CertifiedRange range) {
-        return adopt(partition, range.certificate(), range.batches(), range.last().header().epoch(), Holdings.NOBODY);
+        return adopt(
+                partition,
+                range.certificate(),
+                range.batches(),
+                range.last().header().epoch(),
+                Holdings.NOBODY);
     }
 
     /**
@@ -83,7 +88,9 @@ final class Certification {
      * adopted, which shows that this chain is shorter than the range or contradicts it (P2).
      */
     private void adoptOrJump(Partition partition, CertifiedRange range, Runnable toItsParent) {
-        if (!adopt(partition, range) && !isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {
+        if (!adopt(partition, range)
+                && !isBarredByRecovery(partition, range.certificate())
+                && partition.agreesWithItsCommit(range.batches())) {
             // It is not judged again: between the jump and the certificate, the head would pass for a lost one.
             toItsParent.run();
             listener.onProof(partition, range.certificate(), range.batches());

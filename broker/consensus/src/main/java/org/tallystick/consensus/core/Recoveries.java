@@ -1,12 +1,11 @@
 package org.tallystick.consensus.core;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Heartbeat;
-import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.RecoveryLog;
 import org.tallystick.ledger.governance.SignedRecovery;
 
 /**
@@ -29,7 +28,7 @@ final class Recoveries {
     private int signersInUse;
     private int countedInEpoch = -1;
 
-    private int loggedPlansSeen;
+    private int loggedRecordsSeen;
 
     Recoveries(Partitions partitions, Epochs epochs, Partition.Shared shared, Effects effects) {
         this.partitions = partitions;
@@ -89,11 +88,13 @@ final class Recoveries {
 
     /** A disk of format level 1 has its recovery's bases without the signatures, which the governance log may hold. */
     void takeLoggedSignatures() {
-        List<ApprovedRecovery> logged = partitions.catalog().recoveries().all();
-        for (; loggedPlansSeen < logged.size(); loggedPlansSeen++) {
-            var signed = new SignedRecovery(logged.get(loggedPlansSeen), enacted());
-            keepIfBetterSigned(
-                    signed, signed.signersInUse(epochs.roster(), shared.seat().groupId()));
+        RecoveryLog logged = partitions.catalog().recoveries();
+        if (loggedRecordsSeen < logged.records()) {
+            loggedRecordsSeen = logged.records();
+            int group = shared.seat().groupId();
+            logged.numbered(group, enacted().number())
+                    .map(approved -> new SignedRecovery(approved, enacted()))
+                    .forEach(signed -> keepIfBetterSigned(signed, signed.signersInUse(epochs.roster(), group)));
         }
     }
 

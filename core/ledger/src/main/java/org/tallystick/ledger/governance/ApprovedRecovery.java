@@ -3,8 +3,10 @@ package org.tallystick.ledger.governance;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -81,9 +83,28 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
 
     /** The latest epoch of this roster under which it counts. Keys may be retired before anybody has put it in the log. */
     public OptionalInt signedIn(Roster roster) {
-        return IntStream.iterate(roster.epoch(), epoch -> epoch >= 0, epoch -> epoch - 1)
-                .filter(epoch -> objectionIn(roster.asOf(epoch)) == null)
-                .findFirst();
+        if (!namesAQuorumOf(roster)) {
+            return OptionalInt.empty();
+        }
+        Map<Integer, Approval> byMember =
+                approvals.stream().collect(Collectors.toMap(Approval::member, approval -> approval));
+        return roster
+                .seatHistory()
+                .epochsSignedBy(
+                        byMember.keySet().stream(),
+                        (member, key) ->
+                                Objects.requireNonNull(byMember.get(member)).isBy(key, plan, roster))
+                .stream()
+                .max();
+    }
+
+    /** All that can be told without checking a signature. */
+    boolean namesAQuorumOf(Roster roster) {
+        return plan.group() < roster.groups().size()
+                && approvals.size() >= roster.group(plan.group()).quorum()
+                && approvals.stream()
+                        .allMatch(approval -> approval.member < roster.members().size()
+                                && plan.reporter(approval.member).isPresent());
     }
 
     /** Why the governance log would not list it, or null if it would. */

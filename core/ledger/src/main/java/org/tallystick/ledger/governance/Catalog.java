@@ -85,11 +85,11 @@ public final class Catalog implements EndedRows.Decisions {
      * topic's partition IDs may change, so nobody may host, read or write them (P10).
      */
     public List<Placement> apply(Batch batch) {
-        return apply(batch, (app, objection) -> {});
+        return apply(batch, null);
     }
 
     /** @param ignored is told who logged each record that has no effect, and why it has none */
-    public List<Placement> apply(Batch batch, BiConsumer<AppId, String> ignored) {
+    public List<Placement> apply(Batch batch, @Nullable BiConsumer<AppId, String> ignored) {
         if (!head.isFollowedBy(batch.header())) {
             throw new IllegalArgumentException("Governance batch " + batch.height() + " does not follow " + head);
         }
@@ -107,8 +107,8 @@ public final class Catalog implements EndedRows.Decisions {
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
             for (byte[] record : slice.records().toList()) {
-                String objection = Enactment.isTypeOf(record) ? enact(batch) : apply(record, app);
-                if (objection != null) {
+                String objection = Enactment.isTypeOf(record) ? enact(batch) : apply(record, app, ignored != null);
+                if (objection != null && ignored != null) {
                     ignored.accept(app, objection);
                 }
             }
@@ -120,7 +120,7 @@ public final class Catalog implements EndedRows.Decisions {
         return List.of();
     }
 
-    private @Nullable String apply(byte[] record, AppId app) {
+    private @Nullable String apply(byte[] record, AppId app, boolean wantsEveryObjection) {
         return switch (record.length == 0 ? 0 : record[0]) {
             case CreateTopic.TYPE ->
                 parse(record, CreateTopic::read, command -> carryOut(TopicCreationRules.byApp(command, app, this)));
@@ -130,7 +130,12 @@ public final class Catalog implements EndedRows.Decisions {
             case OpenMotion.TYPE -> parse(record, OpenMotion::read, decisions::open);
             case DeletionRequest.TYPE -> parse(record, DeletionRequest::read, request -> decisions.open(request, app));
             case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
-            case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
+            case ApprovedRecovery.TYPE ->
+                parse(record, ApprovedRecovery::read, next -> {
+                    String objection = wantsEveryObjection ? recoveries.objectionTo(next, roster) : null;
+                    recoveries.add(next, roster);
+                    return objection;
+                });
             case AssignRows.TYPE -> parse(record, AssignRows::read, command -> rowStock.apply(command, app));
             case KeyAnnouncement.TYPE -> parse(record, KeyAnnouncement::read, keys::add);
             case KeyGrant.TYPE -> parse(record, KeyGrant::read, grant -> keys.add(grant, app));
@@ -204,11 +209,11 @@ public final class Catalog implements EndedRows.Decisions {
 
     private @Nullable String add(AddGroup command) {
         try {
-            Roster grown = roster.with(command.charter());
+            // The present keys come first, or a forgery would cost every replay a check for each retired one (P9).
             MalformedException.require(
-                    roster.epoch() == 0 || command.charter().isSignedByAllOf(roster),
-                    "the charter is signed with a retired key");
-            setRoster(grown);
+                    command.charter().isSignedByAllOf(roster),
+                    "not every member has signed the charter with its present key");
+            setRoster(roster.with(command.charter()));
             return null;
         } catch (MalformedException e) {
             return e.getMessage();

@@ -1,46 +1,87 @@
 package org.tallystick.ledger.governance;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Roster;
 
-/** The recoveries that the governance log holds. It takes the authority keys of a quorum in one epoch to add one. */
+/**
+ * The recoveries that the governance log holds. It takes the authority keys of a quorum in one epoch to add one.
+ *
+ * <p>Any app can log a forged one, and to refute that takes a check for every key that a seat has had. No other record depends on the
+ * verdict, so a replay checks no signature, and a record is judged only once somebody asks about its plan (P9).
+ */
 public final class RecoveryLog {
-    private final Map<RecoveryPlan, ApprovedRecovery> byPlan = new LinkedHashMap<>();
+    private static final class Entry {
+        final ApprovedRecovery recovery;
+        final Roster whenLogged;
+        private @Nullable Boolean isSigned;
 
-    private final Map<RecoveryPlan, Integer> loggedInEpoch = new HashMap<>();
+        Entry(ApprovedRecovery recovery, Roster whenLogged) {
+            this.recovery = recovery;
+            this.whenLogged = whenLogged;
+        }
+
+        boolean isSigned() {
+            if (isSigned == null) {
+                isSigned = recovery.signedIn(whenLogged).isPresent();
+            }
+            return isSigned;
+        }
+    }
+
+    private final List<Entry> entries = new ArrayList<>();
 
     RecoveryLog() {}
 
     /** In the order of the log. */
     public List<ApprovedRecovery> all() {
-        return List.copyOf(byPlan.values());
+        return listed(plan -> true).map(entry -> entry.recovery).toList();
     }
 
     public Optional<ApprovedRecovery> of(RecoveryPlan plan) {
-        return Optional.ofNullable(byPlan.get(plan));
+        return listed(plan::equals).map(entry -> entry.recovery).findFirst();
+    }
+
+    /** Those of one group with that number, in the order of the log. */
+    public Stream<ApprovedRecovery> numbered(int group, int number) {
+        return listed(plan -> plan.group() == group && plan.number() == number).map(entry -> entry.recovery);
+    }
+
+    /** How many records it holds, signed or not. */
+    public int records() {
+        return entries.size();
     }
 
     /** The roster's epoch when a listed recovery was logged. If it was signed in an earlier one, thieves of retired keys could have made it. */
     public int epochWhenLogged(RecoveryPlan plan) {
-        return Objects.requireNonNull(loggedInEpoch.get(plan));
+        return listed(plan::equals).findFirst().orElseThrow().whenLogged.epoch();
     }
 
-    /** Returns why the record has no effect, or null if it has one. */
+    /** The first signed record of each such plan. */
+    private Stream<Entry> listed(Predicate<RecoveryPlan> isWanted) {
+        var found = new HashSet<RecoveryPlan>();
+        return entries.stream().filter(entry -> {
+            RecoveryPlan plan = entry.recovery.plan();
+            return isWanted.test(plan) && !found.contains(plan) && entry.isSigned() && found.add(plan);
+        });
+    }
+
+    /** Why a next record would have no effect, or null if it would have one. */
     @Nullable
-    String add(ApprovedRecovery recovery, Roster roster) {
-        String objection = byPlan.containsKey(recovery.plan())
+    String objectionTo(ApprovedRecovery recovery, Roster roster) {
+        return of(recovery.plan()).isPresent()
                 ? "the log holds this recovery already"
                 : recovery.objectionToListingIn(roster);
-        if (objection == null) {
-            byPlan.put(recovery.plan(), recovery);
-            loggedInEpoch.put(recovery.plan(), roster.epoch());
+    }
+
+    void add(ApprovedRecovery recovery, Roster roster) {
+        if (recovery.namesAQuorumOf(roster)) {
+            entries.add(new Entry(recovery, roster));
         }
-        return objection;
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -20,15 +21,16 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
                 || approved.approvals().size() < roster.group(group).quorum()) {
             return 0;
         }
-        int inUse = 0;
-        for (ApprovedRecovery.Approval approval : approved.approvals()) {
-            if (approval.isValidFor(plan, roster)) {
-                inUse++;
-            } else if (!approval.wasEverValidFor(plan, roster)) {
-                return 0;
-            }
-        }
-        return inUse > roster.group(group).maxFaulty() && bases.digest().equals(plan.bases()) ? inUse : 0;
+        List<ApprovedRecovery.Approval> others = approved.approvals().stream()
+                .filter(approval -> !approval.isValidFor(plan, roster))
+                .toList();
+        int inUse = approved.approvals().size() - others.size();
+        // Retired keys are many, so they are tried only for a plan that an honest member has signed (P9).
+        return inUse > roster.group(group).maxFaulty()
+                        && bases.digest().equals(plan.bases())
+                        && others.stream().allMatch(approval -> approval.wasEverValidFor(plan, roster))
+                ? inUse
+                : 0;
     }
 
     /** False does not show a lie. Its sender's roster may be older than this one, or its signers may have to sign again. */

@@ -35,7 +35,12 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
     }
 
     public boolean isSignedByAllOf(Roster roster) {
-        return isSignedBy(roster.members(), roster.exchange());
+        byte[] message = message(roster.exchange());
+        List<Member> members = roster.members();
+        return hasAllOf(members)
+                && IntStream.range(0, members.size())
+                        .allMatch(member ->
+                                CHECKED.verifies(members.get(member).authority(), message, signatures.get(member)));
     }
 
     /** By those of any one epoch. Only the governance log shows in which one the group was added. */
@@ -45,21 +50,22 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
 
     /** The members of the epoch in which it was signed, whose nodes it lists. */
     public Optional<List<Member>> signersIn(Roster roster) {
-        return roster.seatHistory()
-                .epochsOfNewHolders()
+        if (!hasAllOf(roster.members())) {
+            return Optional.empty();
+        }
+        byte[] message = message(roster.exchange());
+        return roster
+                .seatHistory()
+                .epochsSignedBy(
+                        IntStream.range(0, group.size()).boxed(),
+                        (member, key) -> CHECKED.verifies(key, message, signatures.get(member)))
+                .stream()
                 .mapToObj(roster.seatHistory()::membersIn)
-                .distinct()
-                .filter(members -> isSignedBy(members, roster.exchange()))
                 .findFirst();
     }
 
-    private boolean isSignedBy(List<Member> members, Digest exchange) {
-        byte[] message = message(exchange);
-        return group.size() == members.size()
-                && signatures.size() == members.size()
-                && IntStream.range(0, members.size())
-                        .allMatch(member ->
-                                CHECKED.verifies(members.get(member).authority(), message, signatures.get(member)));
+    private boolean hasAllOf(List<Member> members) {
+        return group.size() == members.size() && signatures.size() == members.size();
     }
 
     public static Charter read(ByteReader in) {

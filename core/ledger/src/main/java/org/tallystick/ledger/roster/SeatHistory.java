@@ -3,7 +3,9 @@ package org.tallystick.ledger.roster;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -140,12 +143,31 @@ public final class SeatHistory {
                 .toList();
     }
 
-    /** In order, from epoch 0. The members of any other epoch are those of the one before it. */
-    IntStream epochsOfNewHolders() {
-        return IntStream.concat(
-                        IntStream.of(0),
-                        seats.stream().flatMap(seat -> seat.holders.stream()).mapToInt(SeatChange::epoch))
-                .sorted();
+    /**
+     * The epochs in which each of these seats had an authority key that has signed. No key is tried twice, and the seat with the
+     * fewest keys comes first, so a forgery costs only that seat's (P9).
+     */
+    public BitSet epochsSignedBy(Stream<Integer> members, BiPredicate<Integer, VerifyingKey> hasSigned) {
+        var epochs = new BitSet();
+        epochs.set(0, epoch() + 1);
+        members.sorted(Comparator.comparingInt(
+                        member -> seats.get(member).holders.size()))
+                .forEachOrdered(member -> {
+                    var verdicts = new HashMap<VerifyingKey, Boolean>();
+                    List<SeatChange> holders = seats.get(member).holders;
+                    int until = epoch() + 1;
+                    for (int i = holders.size() - 1; i >= -1 && !epochs.isEmpty(); i--) {
+                        int from = i < 0 ? 0 : holders.get(i).epoch();
+                        VerifyingKey key =
+                                (i < 0 ? founders.get(member) : holders.get(i).holder()).authority();
+                        if (epochs.previousSetBit(until - 1) >= from
+                                && !verdicts.computeIfAbsent(key, any -> hasSigned.test(member, key))) {
+                            epochs.clear(from, until);
+                        }
+                        until = from;
+                    }
+                });
+        return epochs;
     }
 
     /** Who held the seat in that epoch. */
@@ -177,11 +199,13 @@ public final class SeatHistory {
 
     /** The epoch in which the seat got this authority key, which must be one that it has had. */
     public int firstEpochOf(int member, VerifyingKey authority) {
-        int epoch = 0;
-        while (!holderIn(epoch, member).authority().equals(authority)) {
-            epoch++;
-        }
-        return epoch;
+        return founders.get(member).authority().equals(authority)
+                ? 0
+                : seats.get(member).holders.stream()
+                        .filter(change -> change.holder().authority().equals(authority))
+                        .findFirst()
+                        .orElseThrow()
+                        .epoch();
     }
 
     private List<VerifyingKey> authorities(int member, int epoch, boolean takesAll) {
@@ -193,10 +217,13 @@ public final class SeatHistory {
             if (!takesAll && !change.keepsCredentials()) {
                 keys.clear();
             }
-            if (!keys.contains(change.holder().authority())) {
-                keys.add(0, change.holder().authority());
+            // A retired key never comes back, so only the last can be the same.
+            if (keys.isEmpty()
+                    || !keys.get(keys.size() - 1).equals(change.holder().authority())) {
+                keys.add(change.holder().authority());
             }
         }
+        Collections.reverse(keys);
         return keys;
     }
 
