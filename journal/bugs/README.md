@@ -429,6 +429,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 
 | Page | What went wrong |
 |---|---|
+| [bug-ci-201](bug-ci-201.md) | CI-201: a member whose node was away got a burst at each other node |
+| [bug-ci-202](bug-ci-202.md) | CI-202: a race in kafkajs failed a test of the gateway |
 | [bug-chk-2](bug-chk-2.md) | CHK-2: a dead or censoring leader kept out every message whose ID had under a minute to live |
 | [bug-chk-5](bug-chk-5.md) | CHK-5: an ID that the app dates from the true time is refused in a partition that was dated ahead |
 | [bug-chk-6](bug-chk-6.md) | CHK-6: a rotten block of the index stopped the node with wrong advice |

@@ -49,6 +49,20 @@ class RateQuotasTest {
     }
 
     @Test
+    void theOtherMembersNodesShareOneBurst() {
+        for (int home = 0; home < MEMBERS; home++) {
+            for (int i = 0; i < 20 && home != GREEDY; i++) {
+                group.hosts
+                        .get(home)
+                        .submit(group.firstSlices(GREEDY, 2, IntStream.of(publishers++), new byte[RATE / 20]));
+            }
+        }
+        group.runFor(SECOND / 2);
+
+        assertThat(secondsWorthLogged(2)).isOne();
+    }
+
+    @Test
     void aLyingHomeGainsOnlyABurstAndGetsNoLeaderBlamed() {
         flood(
                 slices -> IntStream.range(0, MEMBERS)

@@ -76,6 +76,16 @@ public final class RateQuotas {
             return Math.max(logged.timeToFill(env.now()), taken.timeToFill(env.now()));
         }
 
+        /**
+         * Apps whose own node is away spread over all the others, and none of those sees what the rest have taken until it is logged.
+         * So each supposes that they have taken as much as it has, and together they allow one burst.
+         */
+        long microsAtThisHome(Slice slice) {
+            return slice.member() == env.self()
+                    ? worstMicros()
+                    : logged.timeToFill(env.now()) + (env.seat().size() - 1) * taken.timeToFill(env.now());
+        }
+
         boolean hasLongBeenDeepWith(int leader) {
             return microsWith(leader) > VOTER_MICROS && env.since(deepSince[leader]) > VOTER_GRACE_MICROS;
         }
@@ -180,7 +190,7 @@ public final class RateQuotas {
     boolean admitsFromClient(Slice slice, boolean skipsAhead) {
         // What a slice skips may have been refused a moment ago. It would use up the rate, and wait in vain.
         long mostMicros = skipsAhead ? HOME_MICROS / 2 : HOME_MICROS;
-        return !isTrueOfEither(slice, account -> account.worstMicros() > mostMicros)
+        return !isTrueOfEither(slice, account -> account.microsAtThisHome(slice) > mostMicros)
                 && !isOverItsOwnRate(slice, mostMicros);
     }
 
@@ -191,7 +201,9 @@ public final class RateQuotas {
 
     private boolean isOverItsOwnRate(Slice slice, long mostMicros) {
         Account own = payers[slice.member()].ownRateOf(slice);
-        return own != null && slice.partition() != Catalog.GOVERNANCE_PARTITION && own.worstMicros() > mostMicros;
+        return own != null
+                && slice.partition() != Catalog.GOVERNANCE_PARTITION
+                && own.microsAtThisHome(slice) > mostMicros;
     }
 
     /** False if {@link #admitsFor} is true of every leader and slice. */

@@ -255,12 +255,15 @@ class GovernanceTest {
     void aMemberGainsNothingByIssuingManyCredentials() {
         int rate = 64 * Limits.KIB;
         Topic topic = create(app(CUSTOMS, "maker"), "customs.bulk", 1, AppSet.EVERYONE, AppSet.EVERYONE);
-        enact(new SetLimit(Limit.MEMBER_RATE, "south-port", rate));
+        long height = enact(new SetLimit(Limit.MEMBER_RATE, "south-port", rate)).height();
+        exchange.local().await(2, "has the decision", status -> status.governanceHeight() >= height);
+        // The bound below allows for one home's last message. RateQuotasTest has apps that use many homes.
+        var atHome = ClientOptions.DEFAULT.withRequestTimeout(Wait.LIMIT).withOnlyMember(2);
         long startNanos = System.nanoTime();
         var receipts = new ArrayList<CompletableFuture<Receipt>>();
         for (int i = 0; i < 16; i++) {
-            receipts.add(
-                    send(app(2, "clone-" + i).newPublisher(PublisherOptions.DEFAULT), topic, "x".repeat(rate / 4)));
+            TallyClient clone = runtime.connect(RecordedExchange.newApp(exchange, 2, "clone-" + i), atHome);
+            receipts.add(send(clone.newPublisher(PublisherOptions.DEFAULT), topic, "x".repeat(rate / 4)));
         }
         Publisher other = app(CUSTOMS, "unlimited").newPublisher(PublisherOptions.DEFAULT);
         Wait.onAll(IntStream.range(0, 64)
