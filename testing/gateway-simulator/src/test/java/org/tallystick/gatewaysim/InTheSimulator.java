@@ -7,7 +7,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.junit.platform.commons.support.ReflectionSupport;
 
-/** Runs each test of a {@link Story} on a copy of its class that {@link SimulatingLoader} has loaded. */
+/** Runs each test of a {@link GatewayStory} on a copy of its class that {@link SimulatingLoader} has loaded. */
 final class InTheSimulator implements InvocationInterceptor {
     private static final ClassLoader LOADER = new SimulatingLoader();
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.gateway.wire.ClientSoftware;
 
 /** P1, P2 and P4 for batches that come again, or late. */
-class RetriesAndTakeoversTest extends Story {
+class RetriesAndTakeoversTest extends GatewayStory {
     @Test
     void newRecordsUnderTrimmedNumbersAreNotAcknowledgedThoughARetryIs() {
         SimulatedGateway gateway = startGateway(0);

@@ -16,7 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** What the gateways of a cluster tell clients about topics. */
-class TopicsAsToldTest extends Story {
+class TopicsAsToldTest extends GatewayStory {
     @Test
     void clientsThatAskAStandbyTogetherJustAfterAGrowthAllGetTheNewCount() {
         SimulatedGateway holder = startGateway(0);

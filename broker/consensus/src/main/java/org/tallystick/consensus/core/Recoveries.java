@@ -27,7 +27,6 @@ final class Recoveries {
     // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
     private int signersInUse;
     private int countedInEpoch = -1;
-
     private int loggedRecordsSeen;
 
     Recoveries(Partitions partitions, Epochs epochs, Partition.Shared shared, Effects effects) {

@@ -31,7 +31,7 @@ import org.tallystick.simulator.world.World;
 
 /** For tests that each take a holder and its standby through chosen events, in simulated time. */
 @ExtendWith(InTheSimulator.class)
-abstract class Story implements AutoCloseable {
+abstract class GatewayStory implements AutoCloseable {
     static final String TOPIC = GatewaySimulation.TOPIC;
 
     final GatewaySimulation simulation = new GatewaySimulation(new World(1, null), new SimulatedClients());
