@@ -228,6 +228,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records |
 |---|---|
+| [testing-kafkas-programs](testing-kafkas-programs.md) | MirrorMaker, Streams, Connect and the library at e5fc271fd, with nine finds. |
+| [testing-the-operators-tools](testing-the-operators-tools.md) | Recoveries, lost stores and exit codes at e5fc271fd, with four finds. |
 | [a-leader-that-was-slow-by-itself](a-leader-that-was-slow-by-itself.md) | The simulator objected to an accusation that was true |
 | [a-new-users-trial](a-new-users-trial.md) | The README, the release archive and the small fixes, tried by a newcomer |
 | [a-window-for-checkpoints](a-window-for-checkpoints.md) | Checkpoints that were refused for their date held up a leader's other partitions |

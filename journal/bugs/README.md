@@ -462,6 +462,20 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 
 | Page | What went wrong |
 |---|---|
+| [bug-conn-301](bug-conn-301.md) | CONN-301: when a second team follows from-kafka.md, the first team's copy stops and both topics are doubled |
+| [bug-conn-302](bug-conn-302.md) | CONN-302: the guide's MirrorMaker logs aborted transactions as real records |
+| [bug-conn-303](bug-conn-303.md) | CONN-303: the copy of a compressed topic drops most of its records at once |
+| [bug-conn-304](bug-conn-304.md) | CONN-304: `tally subscribe --idle` exits 0 in the middle of a backlog |
+| [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker puts the gateway's password in the clear on every rival's disk |
+| [bug-conn-306](bug-conn-306.md) | CONN-306: `client.topic` goes on naming a reader that has been removed |
+| [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group silently skips an added partition's records if group 0 is down when it starts |
+| [bug-conn-308](bug-conn-308.md) | CONN-308: a save goes on after `close`, and undoes its successor's confirmed save |
+| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
+| [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeds for a deleted topic |
+| [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` takes an outage for the end of the log |
+| [bug-ops-302](bug-ops-302.md) | OPS-302: after a recovery with a loss, `tally lag` says 0 for a group that has stopped |
+| [bug-ops-303](bug-ops-303.md) | OPS-303: the live audit says SOUND while a whole group is down |
+| [bug-ops-304](bug-ops-304.md) | OPS-304: a node whose ports the roster has changed stays on the old ones, and says that it is ready |
 | [bug-rec-2](bug-rec-2.md) | REC-2: retired node keys forged a message, or blocked the plan, through a recovery report |
 | [bug-rec-3](bug-rec-3.md) | REC-3: an oversized lock in a report wedged a partition, or spoiled the rebuilt nodes' copy |
 | [bug-rec-5](bug-rec-5.md) | REC-5: after a loss in the governance log, other groups stayed on the lost branch in silence |
