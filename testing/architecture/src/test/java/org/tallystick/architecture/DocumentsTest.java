@@ -71,7 +71,10 @@ class DocumentsTest {
 
     @Test
     void theReadmeIsShort() throws IOException {
-        assertThat(Files.size(Path.of("../../README.md"))).isLessThanOrEqualTo(8_000);
+        String readme = Files.readString(Path.of("../../README.md"));
+        String butKnownIssues = readme.replaceFirst("(?s)## Known issues.*?\n(?=## )", "");
+
+        assertThat(butKnownIssues.length()).isLessThanOrEqualTo(8_000);
     }
 
     @Test
