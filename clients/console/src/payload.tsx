@@ -22,11 +22,17 @@ function asText(value: Uint8Array, isCut: boolean): string {
   }
 }
 
-/** The fields of an uncompressed record (docs/guides/client.md), if `start` reaches its value and its length is right. */
+/** A key or a value, of which `start` may be only a part. */
+type Field = { start: Uint8Array; length: number };
+
+/**
+ * The fields of an uncompressed record (docs/guides/client.md), "unreached" if `start` ends before its value, or undefined
+ * if the bytes are not a record.
+ */
 function fieldsOf(start: Uint8Array, length: number) {
   const view = new DataView(start.buffer, start.byteOffset, start.length);
   let at = 0;
-  const take = (size: number) => start.subarray(at, (at += size));
+  const take = (size: number): Field => ({ start: start.subarray(at, (at += size)), length: size });
   const u16 = () => view.getUint16((at += 2) - 2);
   const isPresent = () => {
     const flag = view.getUint8(at++);
@@ -46,29 +52,50 @@ function fieldsOf(start: Uint8Array, length: number) {
     const value = optionalBytes();
     return at === length ? { key, headers, value } : undefined;
   } catch {
-    return undefined;
+    return at > start.length && at <= length ? "unreached" : undefined;
   }
 }
 
 /** "Sealed records" in docs/reference/encryption.md. */
 const isSealed = (first: number | undefined, length: number) => first === 0x80 && length >= 85;
 
+function Boxed({ field, isKey }: { field: Field; isKey?: boolean }) {
+  const shown = field.start.subarray(0, MOST_BYTES_SHOWN);
+  const isCut = shown.length < field.length;
+  return (
+    <>
+      <bdi class={isKey ? "payload key" : "payload"}>{asText(shown, isCut)}</bdi>
+      {isCut && <span class="faint"> … {bytes(field.length)} in all</span>}
+    </>
+  );
+}
+
 /** @param length of the whole record, of which `start` may be only a part */
-export function Payload(props: { start: Uint8Array; length: number; isCommand: boolean }) {
-  const start = props.start.subarray(0, MOST_BYTES_SHOWN);
-  const { length, isCommand } = props;
+export function Payload({ start, length, isCommand }: Field & { isCommand: boolean }) {
   const compression = isCommand ? undefined : [, "LZ4", "zstd"][start[0] ?? 0];
   if (compression) return <span class="faint">{`${bytes(length)}, compressed with ${compression}`}</span>;
   if (!isCommand && isSealed(start[0], length)) return <span class="faint">{`${bytes(length)}, encrypted`}</span>;
-  const isCut = start.length < length;
-  const fields = isCommand ? undefined : fieldsOf(start, length);
-  const value = fields ? fields.value : start;
+  if (isCommand) return <Boxed field={{ start, length }} />;
+  const fields = fieldsOf(start, length);
+  if (fields === "unreached")
+    return <span class="faint">{`${bytes(length)}, with too long a key or headers to show the value here`}</span>;
+  if (!fields)
+    return (
+      <>
+        <span class="faint">not a record: </span>
+        <Boxed field={{ start, length }} />
+      </>
+    );
   return (
     <>
-      {fields?.key && <bdi class="payload key">{asText(fields.key, false)}</bdi>}
-      {value ? <bdi class="payload">{asText(value, isCut)}</bdi> : <span class="faint">no value</span>}
-      {isCut && <span class="faint"> … {bytes(length)} in all</span>}
-      {!!fields?.headers && <span class="faint"> and {count(fields.headers, "header")}</span>}
+      {fields.value ? <Boxed field={fields.value} /> : <span class="faint">no value</span>}
+      {fields.key && (
+        <>
+          <span class="faint"> with the key </span>
+          <Boxed field={fields.key} isKey />
+        </>
+      )}
+      {!!fields.headers && <span class="faint"> and {count(fields.headers, "header")}</span>}
     </>
   );
 }

@@ -55,6 +55,7 @@ async function payloadsAreOnlyText(page: Page) {
   await sees(page, HOSTILE_AS_SHOWN, ".payload");
   await sees(page, "hex ff 00 01", ".payload");
   await sees(page, "KiB in all", ".message");
+  await sees(page, "too long a key or headers", ".message");
   assert.equal(await page.locator("main img, main script").count(), 0);
   assert.ok((await page.locator(".chain li").first().locator(".signed").count()) >= 5, "a quorum is not shown");
   await photograph(page, "chain");
@@ -103,6 +104,8 @@ async function droppedFilesAreVerified(page: Page) {
   await page.getByLabel("compare this fingerprint").fill(FINGERPRINT);
   await sees(page, "That is this roster's fingerprint");
   await photograph(page, "verify");
+  await drop(page, { "long-key.receipt": readFileSync(join(FOLDER, "long-key.receipt")) });
+  await sees(page, /Message.?Pay 100 with the key Pay 900/, ".verdict.good");
 }
 
 async function theSavedVerifierWorksOffline(page: Page) {

@@ -154,9 +154,9 @@ final class VerdictText {
             return "(" + SafeText.count(receipt.record().length, "byte") + " that are not a record)";
         }
         if (value == null || value.length <= MAX_SHOWN_BYTES) {
-            return SafeText.printable(value);
+            return SafeText.exact(value);
         }
-        return SafeText.printable(Arrays.copyOf(value, MAX_SHOWN_BYTES)) + "... ("
+        return SafeText.exact(Arrays.copyOf(value, MAX_SHOWN_BYTES)) + "... ("
                 + SafeText.count(value.length, "byte") + ")";
     }
 }

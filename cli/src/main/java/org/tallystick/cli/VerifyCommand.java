@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.io.InputStream;
+import org.tallystick.client.offline.ProofFiles;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
@@ -39,15 +42,23 @@ final class VerifyCommand implements Callable<Integer> {
         return new FileChecker(roster, asJson).check(all) ? 0 : 1;
     }
 
-    /** As with a shell's *, hidden files are left out. A rival's folder may hold a pipe, which would never end. */
+    /** A rival's folder may hold a pipe, which would never end. */
     private static List<Path> filesIn(Path folder) throws IOException {
         try (Stream<Path> entries = Files.find(
                 folder,
                 Integer.MAX_VALUE,
-                (entry, kind) ->
-                        !kind.isDirectory() && !entry.getFileName().toString().startsWith("."),
+                (entry, kind) -> !kind.isDirectory(),
                 FileVisitOption.FOLLOW_LINKS)) {
-            List<Path> found = entries.sorted().toList();
+            List<Path> all = entries.sorted().toList();
+            var found = new ArrayList<Path>();
+            for (Path entry : all) {
+                if (!isHidden(folder.relativize(entry)) || mayBeAProof(entry)) {
+                    found.add(entry);
+                }
+            }
+            if (found.size() < all.size()) {
+                System.err.println("Left out in " + SafeText.printable(folder) + ": " + SafeText.count(all.size() - found.size(), "hidden file") + " of another kind.");
+            }
             if (found.isEmpty()) {
                 throw new CommandException(
                         "Nothing was checked, because " + SafeText.printable(folder) + " holds no file.");
@@ -59,6 +70,22 @@ final class VerifyCommand implements Callable<Integer> {
                 }
             }
             return found;
+        }
+    }
+
+    private static boolean isHidden(Path relative) {
+        return StreamSupport.stream(relative.spliterator(), false).anyMatch(name -> name.toString().startsWith("."));
+    }
+
+    /** A topic's name may begin with a dot, and so may those of its receipts. */
+    private static boolean mayBeAProof(Path file) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            return false;
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            // macOS keeps a file's attributes under its name, after "._".
+            String name = file.getFileName().toString();
+            return ProofFiles.beginsLikeOne(in) || (name.endsWith(".receipt") && !name.startsWith("._"));
         }
     }
 }

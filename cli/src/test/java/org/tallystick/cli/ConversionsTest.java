@@ -41,6 +41,15 @@ class ConversionsTest {
     }
 
     @Test
+    void charactersThatCannotBeSeenAreSpeltOut() {
+        for (int unseen : new int[] {0x200f, 0x61c, 0x200b, 0x2028, 0xe0041, 0x3164, 0xfe0f}) {
+            assertThat(SafeText.printable(Character.toString(unseen))).matches("(\\\\u[0-9a-f]{4})+");
+        }
+        assertThat(SafeText.printable("Zürich\t東京")).isEqualTo("Zürich\t東京");
+        assertThat(SafeText.printable(new byte[] {'a', (byte) 0xff, 'b', (byte) 0xe2})).isEqualTo("a\\xffb\\xe2");
+    }
+
+    @Test
     void aLineMayBeAsLongAsTheLimitAndNoLonger() throws IOException {
         String input = "x".repeat(100_000) + "\n\n" + "y".repeat(100_001);
         var lineSplitter =

@@ -42,9 +42,7 @@ public final class ProofFiles {
      */
     public static FileVerdict check(InputStream file, Roster roster, LongConsumer onProgress) throws IOException {
         var in = new BufferedInputStream(file);
-        in.mark(LONGEST_LINE_BYTES);
-        String start = new String(in.readNBytes(LONGEST_LINE_BYTES), StandardCharsets.ISO_8859_1);
-        in.reset();
+        String start = peekAtStart(in);
         try {
             if (start.startsWith(RECEIPT_LINE)) {
                 return checkReceipt(whole(in), roster);
@@ -61,6 +59,18 @@ public final class ProofFiles {
         } catch (InvalidProofException e) {
             return new FileVerdict.Invalid(String.valueOf(e.getMessage()), e.mayBeSound());
         }
+    }
+
+    /** Whether it begins like a receipt, an export or evidence, of any version. */
+    public static boolean beginsLikeOne(InputStream file) throws IOException {
+        return ANY_FIRST_LINE.matcher(peekAtStart(new BufferedInputStream(file))).lookingAt();
+    }
+
+    private static String peekAtStart(BufferedInputStream in) throws IOException {
+        in.mark(LONGEST_LINE_BYTES);
+        String start = new String(in.readNBytes(LONGEST_LINE_BYTES), StandardCharsets.ISO_8859_1);
+        in.reset();
+        return start;
     }
 
     private static FileVerdict checkReceipt(byte[] file, Roster roster) throws InvalidProofException {

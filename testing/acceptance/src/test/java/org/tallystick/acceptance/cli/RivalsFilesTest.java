@@ -76,4 +76,19 @@ class RivalsFilesTest {
         command.addAll(List.of(arguments));
         return TallyProcess.start(folder, Map.of(), command).finish();
     }
+
+    @Test
+    void hiddenProofsInAFolderAreCheckedAndOtherHiddenFilesAreCounted() throws IOException {
+        Path vectors = TallyProcess.ROOT.resolve("docs/vectors");
+        String roster = vectors.resolve("roster-harbour-0.json").toString();
+        Path proofs = Files.createDirectory(folder.resolve("proofs"));
+        Files.copy(vectors.resolve("evidence/fork.evidence"), proofs.resolve("fork.evidence"));
+        Path altered = Files.writeString(proofs.resolve(".payments-0-0.receipt"), "tallystick-receipt-1\naltered");
+
+        assertThat(tally("verify", "--roster", roster, "proofs").out()).contains("INVALID  proofs/.payments-0-0.receipt");
+
+        Files.delete(altered);
+        Files.writeString(Files.createDirectory(proofs.resolve(".git")).resolve("HEAD"), "ref");
+        assertThat(tally("verify", "--roster", roster, "proofs").succeeded().err()).contains("1 hidden file");
+    }
 }

@@ -1,5 +1,9 @@
 package org.tallystick.acceptance.web;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -51,8 +55,8 @@ final class ConsoleFixture implements AutoCloseable {
         this.exchange = exchange;
     }
 
-    /** Returns the receipt of a hostile message, which is in partition 0 of "notices". */
-    Receipt furnish() {
+    /** Saves the receipts of two hostile messages, which are in partition 0 of "notices". */
+    void furnish(Path folder) throws IOException {
         TallyClient desk = app(0, "release-desk");
         BUSY_TOPICS.forEach(name ->
                 desk.createTopic(name, PARTITIONS_PER_TOPIC, Access.OPEN).join());
@@ -64,8 +68,9 @@ final class ConsoleFixture implements AutoCloseable {
         publisher
                 .send(OutgoingMessage.ofText("notices", "long ".repeat(100_000)))
                 .join();
-        Receipt receipt =
-                publisher.send(OutgoingMessage.ofText("notices", HOSTILE)).join();
+        Files.write(folder.resolve("hostile.receipt"), publisher.send(OutgoingMessage.ofText("notices", HOSTILE)).join().encode());
+        byte[] longKey = ("Pay 900" + " ".repeat(4_200)).getBytes(StandardCharsets.UTF_8);
+        Files.write(folder.resolve("long-key.receipt"), publisher.send(OutgoingMessage.ofText("notices", "Pay 100").withKey(longKey)).join().encode());
 
         TallyClient actuary = app(INSURER, "actuary");
         var access = new Access(AppSet.of("insurer"), AppSet.of("insurer", "customs/release-desk"));
@@ -83,7 +88,6 @@ final class ConsoleFixture implements AutoCloseable {
         actuary.governance()
                 .propose(exchange.authority(INSURER), "<b>Notices</b> are confidential", closeNotices)
                 .join();
-        return receipt;
     }
 
     /** Sends no more than there is room for, so a slow machine gets less. */

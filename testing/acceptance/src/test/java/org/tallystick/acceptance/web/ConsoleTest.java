@@ -54,8 +54,7 @@ class ConsoleTest {
                         FaultyExchange.start(ExchangePlan.of(files.path(), 7).withJvmOptions(NODE_OPTIONS));
                 var console = ConsolePort.open(files, 0);
                 var consoleFixture = new ConsoleFixture(exchange)) {
-            Files.write(
-                    folder.resolve("hostile.receipt"), consoleFixture.furnish().encode());
+            consoleFixture.furnish(folder);
             consoleFixture.startTraffic();
 
             tour(
