@@ -34,6 +34,8 @@ final class PublisherIds implements Sequencer.Ids {
     private final boolean isSessionFixed;
     private final long firstSession;
     private @Nullable PublisherId current;
+ private long firstAcknowledgedMillis = Long.MAX_VALUE;
+ private boolean hasReachedLastSession;
 
     /** A partition's certified time, and the ID that is used there until this client's clock has reached that time. */
     private record Ahead(long timeMillis, PublisherId id) {}
@@ -179,12 +181,12 @@ final class PublisherIds implements Sequencer.Ids {
 
     /**
      * P1: a request must differ from every earlier process's, or the proof of a slice that a recovery has lost would pass for its
-     * acknowledgement. A session that was drawn sees to that, so only one that the application has chosen needs a nonce.
+     * acknowledgement. A session that was drawn sees to that, so only one that the application has chosen, or the highest, needs a nonce.
      */
     @Nullable
     Digest drawNonce() {
         RandomGenerator random = scheduler.random();
-        return isSessionFixed
+        return isSessionFixed || hasReachedLastSession
                 ? new Digest(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong())
                 : null;
     }
@@ -193,6 +195,20 @@ final class PublisherIds implements Sequencer.Ids {
      * highest session, and the app's next key then goes on in that. */
     @Override
     public long sessionAbove(long logged) {
-        return Math.min(SliceHeader.NO_SESSION, logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI));
+        long session = Math.min(SliceHeader.NO_SESSION, logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI));
+        hasReachedLastSession |= session == SliceHeader.NO_SESSION;
+        return session;
+    }
+
+    @Override
+    public void onAcknowledged(long timeMillis) {
+        firstAcknowledgedMillis = Math.min(firstAcknowledgedMillis, timeMillis);
+    }
+
+    /** This machine's clock plays no part. A session that is dated well after its own slice shows a wrong clock, and not a later start. */
+    @Override
+    public boolean isOfASuccessor(long session, long timeMillis) {
+        long startMillis = session / SESSIONS_PER_MILLI;
+        return Math.min(startMillis, timeMillis) > firstAcknowledgedMillis && startMillis <= timeMillis + MARGIN_MILLIS;
     }
 }

@@ -16,7 +16,7 @@ import org.tallystick.ledger.wire.ToNode;
 /** The last slice of one publisher ID in one partition that any member asked has proved, and that is not known to be lost. */
 public final class ProvenLastSlice implements Inquiry {
     /** @param lastOffset -1 if the slice is trimmed */
-    private record Shown(long nextSequence, long session, long lastOffset, CertifiedHeader batch) {}
+    private record Shown(long nextSequence, long session, long lastOffset, CertifiedHeader batch, long timeMillis) {}
 
     private final TrustedRoster trusted;
     private final PublisherId publisher;
@@ -46,6 +46,15 @@ public final class ProvenLastSlice implements Inquiry {
 
     long session() {
         return last().map(Shown::session).orElse(0L);
+    }
+
+    /** The certified time by which that slice was logged. */
+    long timeMillis() {
+        return last().map(Shown::timeMillis).orElse(0L);
+    }
+
+    static long latestTimeOf(SequenceProof trimmed) {
+        return trimmed.trim().checkpoint().start().head().timeMillis();
     }
 
     /** The last recovery before that proof's batch. */
@@ -80,7 +89,7 @@ public final class ProvenLastSlice implements Inquiry {
             InvalidProofException.check(isOf(header.publisher(), header.partition()), foreign);
             trusted.verifier().verify(slice);
             shown.add(new Shown(
-                    header.nextSequence(), header.session(), slice.firstOffset() + header.count() - 1, slice.batch()));
+                    header.nextSequence(), header.session(), slice.firstOffset() + header.count() - 1, slice.batch(), slice.batch().header().timeMillis()));
         }
         SequenceProof trimmed = answer instanceof ToClient.Latest latest ? latest.expired() : null;
 
@@ -92,7 +101,7 @@ public final class ProvenLastSlice implements Inquiry {
                     trimmed.entry().nextSequence(),
                     trimmed.entry().session(),
                     -1,
-                    trimmed.trim().batch()));
+                    trimmed.trim().batch(), latestTimeOf(trimmed)));
         }
         return answer instanceof ToClient.Latest;
     }

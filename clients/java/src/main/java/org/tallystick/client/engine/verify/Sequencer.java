@@ -72,6 +72,12 @@ public final class Sequencer<M extends OutgoingRecord> {
         boolean isSessionFixed();
 
         long sessionAbove(long logged);
+
+        /** A slice of this process has been logged at that certified time, in any partition. */
+        void onAcknowledged(long timeMillis);
+
+        /** Whether a session that was in use by that certified time belongs to a process that started after this one had published. */
+        boolean isOfASuccessor(long session, long timeMillis);
     }
 
     /** Hears what became of each message, once. */
@@ -133,6 +139,9 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** Whether it had the numbers when it gave slices up. A later session is then a successor's, which it must not overtake. */
     private boolean hasOwnedNumbers;
+
+    /** Whether the log has shown the session of a process that started after this one. */
+ private boolean hasSuccessor;
 
     private long nextSequence;
     private long provenNextSequence;
@@ -358,8 +367,17 @@ public final class Sequencer<M extends OutgoingRecord> {
         return slice;
     }
 
+    private void leaveSession() {
+        session = Math.min(session + 1, SliceHeader.NO_SESSION);
+    }
+
+    /** No process can go above it, so all that follow share it, and it does not show whose a slice is. */
+    private static boolean isInLastSession(InFlightSlice<?> slice) {
+        return slice.header.session() == SliceHeader.NO_SESSION;
+    }
+
     private boolean yieldsToLaterSessions() {
-        return hasOwnedNumbers || ids.isSessionFixed();
+        return hasOwnedNumbers || hasSuccessor || ids.isSessionFixed();
     }
 
     /** P2: naming it keeps a slice from following another process's messages, should a recovery lose what it was meant to follow. */
@@ -401,7 +419,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             return;
         }
         trusted.verifier().verify(logged.proof());
-        learn(header.session(), header.nextSequence(), logged.proof().batch().recovery());
+        learn(header.session(), header.nextSequence(), logged.proof().batch().recovery(), logged.proof().batch().header().timeMillis());
         if (!resends.isEmpty()) {
             resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
         }
@@ -409,6 +427,9 @@ public final class Sequencer<M extends OutgoingRecord> {
         if (oldest != null && oldest.isRuledOutBy(header)) {
             onRuledOut(pipeline.remove(), logged);
             return;
+        }
+        if (oldest != null && isInLastSession(oldest) && !oldest.isPinned() && oldest.header.equals(header) && !oldest.isSignedAs(logged.proof())) {
+            fail(pipeline.remove(), ClientException.outcomeUnknown("An earlier process with the same session may have logged the same bytes under its number"));
         }
         for (InFlightSlice<M> slice : pipeline) {
             if (slice.header.firstSequence() >= header.firstSequence()) {
@@ -447,6 +468,7 @@ public final class Sequencer<M extends OutgoingRecord> {
                 && last.session() == oldest.header.session()
                 && resends.isEmpty()
                 && !ids.isSessionFixed()
+ && !isInLastSession(oldest)
                 && !trusted.usesAKeyRetiredBy(oldest.cutInEpoch, trimmed.trim().batch());
         boolean isNews = last.nextSequence() > provenNextSequence
                 || last.session() > provenSession
@@ -499,7 +521,8 @@ public final class Sequencer<M extends OutgoingRecord> {
     }
 
     /** Takes what a verified proof shows of this publisher ID in the partition. */
-    private void learn(long loggedSession, long loggedNextSequence, long recovery) {
+    private void learn(long loggedSession, long loggedNextSequence, long recovery, long timeMillis) {
+ hasSuccessor |= loggedSession > session && ids.isOfASuccessor(loggedSession, timeMillis);
         if (loggedNextSequence > provenNextSequence) {
             provenInRecovery = recovery;
             sessionBeforeNext = loggedSession;
@@ -517,6 +540,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     private void acknowledge(InFlightSlice<M> slice) {
         SliceProof proof = Objects.requireNonNull(slice.proof());
         hasLooseSlices &= slice.header.session() != session;
+        ids.onAcknowledged(proof.batch().header().timeMillis());
         expectsLateRefusals = false;
         ownsNumbers = true;
         nextSequence = Math.max(nextSequence, slice.header.nextSequence());
@@ -572,7 +596,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         trusted.verifier().verify(proof);
         SequenceEntry last = proof.entry();
-        learn(last.session(), last.nextSequence(), proof.trim().batch().recovery());
+        learn(last.session(), last.nextSequence(), proof.trim().batch().recovery(), ProvenLastSlice.latestTimeOf(proof));
         resends.removeIf(resend -> resend.header.firstSequence() < last.nextSequence() && settleTrimmed(resend, proof));
         for (InFlightSlice<M> oldest; (oldest = pipeline.peek()) != null; acknowledgeInOrder()) {
             SliceHeader own = oldest.header;
@@ -582,7 +606,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             }
             pipeline.remove();
             // An application that chooses the session may have given it to an earlier process too.
-            boolean isSurelyOwn = ownsNumbers || !ids.isSessionFixed() || oldest.isPinned();
+            boolean isSurelyOwn = ((ownsNumbers || !ids.isSessionFixed()) && !isInLastSession(oldest)) || oldest.isPinned();
             if (isPassed && last.session() == own.session() && isSurelyOwn) {
                 // A session signs one live slice for each number, so the one that was logged is this.
                 ownsNumbers = true;
@@ -636,7 +660,7 @@ public final class Sequencer<M extends OutgoingRecord> {
                 }
                 startAgainAfterALoss();
             }
-            learn(latest.session(), latest.nextSequence(), latest.recovery());
+            learn(latest.session(), latest.nextSequence(), latest.recovery(), latest.timeMillis());
         }
     }
 
@@ -696,7 +720,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         // It is signed, and a liar could keep it until the log would take it. This process's next slice, of a later
         // session, bars it.
-        session++;
+        leaveSession();
         // A share comes back, and the next slice must then take the number that this one has left unused.
         ownsNumbers &= reason == Refusal.SEQUENCE_GAP;
         ClientException error = reason == Refusal.SEQUENCE_GAP
@@ -778,7 +802,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         abandonPipeline(any -> error);
         resends.forEach(slice -> fail(slice, error));
         resends.clear();
-        session++;
+        leaveSession();
         hasOwnedNumbers |= ownsNumbers;
         ownsNumbers = false;
     }

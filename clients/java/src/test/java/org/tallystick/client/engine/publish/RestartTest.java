@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.publish;
 
+import org.tallystick.ledger.log.SliceHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
@@ -68,6 +69,50 @@ class RestartTest {
                         .failure())
                 .isEqualTo(Failure.FENCED);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theEarlierProcessIsFencedInAPartitionThatItHasNeverUsed(boolean asksFirst) {
+        exchange.await(before.send(text("a").withPartition(1)));
+        exchange.runFor(10);
+        PublisherEngine after = second.publisher();
+        exchange.await(after.send(text("b")));
+        if (asksFirst) {
+            exchange.await(before.nextSequence(FIRST));
+        }
+
+        assertThat(exchange.failureOf(before.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+        exchange.await(after.send(text("c")));
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("b", "c");
+    }
+
+    @Test
+    void aProcessWhoseClockWasAheadFencesNoSuccessor() {
+        second.clockErrorMillis = 20_000;
+        exchange.runFor(1);
+        exchange.await(second.publisher().send(text("from the later clock")));
+        PublisherEngine successor = first.publisher();
+        exchange.await(successor.send(text("elsewhere").withPartition(1)));
+        exchange.runFor(60_000);
+
+        assertThat(exchange.await(successor.send(text("next"))).sequence()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inTheHighestSessionAnotherProcesssMessageDoesNotPassForItsOwn(boolean isTrimmed) {
+        PublisherEngine thief = first.engine.newPublisher(PublisherOptions.DEFAULT.withId(0, 0, SliceHeader.NO_SESSION));
+        exchange.await(thief.send(text("pay")));
+        PublisherEngine after = second.publisher();
+        exchange.await(after.nextSequence(FIRST));
+        exchange.await(thief.send(text("pay")));
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+
+        assertThat(exchange.failureOf(after.send(text("pay"))).failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+        assertThat(exchange.await(after.send(text("next"))).sequence()).isEqualTo(2);
     }
 
     @Test

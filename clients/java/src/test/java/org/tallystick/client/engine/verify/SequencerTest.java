@@ -178,6 +178,14 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
         }
 
         @Override
+        public void onAcknowledged(long timeMillis) {}
+
+        @Override
+        public boolean isOfASuccessor(long session, long timeMillis) {
+            return false;
+        }
+
+        @Override
         public long sessionAbove(long logged) {
             return logged + 1;
         }
