@@ -34,10 +34,12 @@ final class PublishHandler {
     private final Session session;
     private final Shard shard;
     private final AppId app;
-    private final Set<PublisherId> publishers = new LinkedHashSet<>();
 
-    /** One of those, unless it is null. */
-    private @Nullable PublisherId lastPublisher;
+    /** In the order of their last use. */
+    private final LinkedHashSet<PublisherId> publishers = new LinkedHashSet<>();
+
+ /** The last of those, unless it is null. */
+ private @Nullable PublisherId lastPublisher;
 
     private int forgeries;
     private boolean isPaused;
@@ -100,11 +102,11 @@ final class PublishHandler {
             return Refusal.UNAVAILABLE;
         }
         if (!isKnown) {
-            if (!makeRoomFor(publisher)) {
-                return Refusal.BUSY;
-            }
-            publishers.add(publisher);
+            makeRoomFor(publisher);
             shard.acknowledgements.add(publisher, session);
+        }
+        if (!publisher.equals(lastPublisher)) {
+            publishers.addLast(publisher);
         }
         lastPublisher = publisher;
         SliceVerdict sliceVerdict = shard.inspector.inspect(
@@ -121,10 +123,9 @@ final class PublishHandler {
 
     /**
      * Publishers renew their IDs, so a connection that lasts would otherwise fill up with expired ones. An ID goes when it expires
-     * a whole life before the new one, or when there is no room. If it is still in use, its next slice or resend brings it back.
-     * Returns false if there is no room and all IDs are named.
+     * a whole life before the new one, or when there is no room and it was used the longest ago. Its next slice or resend brings it back.
      */
-    private boolean makeRoomFor(PublisherId newId) {
+    private void makeRoomFor(PublisherId newId) {
         long overByMillis = newId.expiresAtMillis() - Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
         publishers.stream()
                 .filter(id -> id.isExpiredAt(overByMillis))
@@ -134,17 +135,10 @@ final class PublishHandler {
                 .forEach(this::forget);
         if (publishers.size() < UNCHARGED_PUBLISHERS
                 || (publishers.size() < MAX_PUBLISHERS && session.quota.tryTake(MemoryQuotas.PUBLISHER_ID_BYTES))) {
-            return true;
+            return;
         }
-        PublisherId oldest = Collections.min(
-                publishers, Comparator.comparingLong(id -> id.rowKey().expiresAtMillis()));
-        if (!oldest.isNamed()) {
-            // The new one takes over its part of the share.
-            publishers.remove(oldest);
-            lastPublisher = null;
-            shard.acknowledgements.remove(oldest, session);
-        }
-        return !oldest.isNamed();
+        // The new one takes over its part of the share.
+        shard.acknowledgements.remove(publishers.removeFirst(), session);
     }
 
     private void forget(PublisherId publisher) {

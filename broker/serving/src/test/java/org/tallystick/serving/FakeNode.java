@@ -210,8 +210,11 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     Submission firstSlice(App app, int partition, long expiresAtMillis) {
+        return firstSlice(app, partition, new PublisherId(app.credential().app(), 0, expiresAtMillis));
+    }
+
+    Submission firstSlice(App app, int partition, PublisherId publisher) {
         var records = Records.of(List.of(new byte[1]));
-        var publisher = new PublisherId(app.credential().app(), 0, expiresAtMillis);
         return signed(
                 app, app.keys().signing(), new SliceHeader(publisher, partition, 0, 0, 1, records.root()), records);
     }

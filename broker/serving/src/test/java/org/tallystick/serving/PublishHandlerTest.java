@@ -1,5 +1,7 @@
 package org.tallystick.serving;
 
+import java.util.function.IntFunction;
+import org.tallystick.ledger.log.PublisherId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -36,11 +38,20 @@ class PublishHandlerTest {
 
     @Test
     void aConnectionOutlivesAnyNumberOfRenewedIds() {
+        publishUnderMoreIdsThanAreKept(id -> node.expiringSlice(node.customs, id));
+    }
+
+    @Test
+    void aConnectionOutlivesAnyNumberOfNamedIds() {
+        publishUnderMoreIdsThanAreKept(id -> node.firstSlice(node.customs, 1, new PublisherId(node.customs.credential().app(), id)));
+    }
+
+    private void publishUnderMoreIdsThanAreKept(IntFunction<Submission> firstSliceOf) {
         UnaryOperator<Submission> tagger = node.tagger(node.customs);
         int ids = PublishHandler.MAX_PUBLISHERS + 10;
 
         for (int id = 1; id <= ids; id++) {
-            Submission slice = tagger.apply(node.expiringSlice(node.customs, id));
+            Submission slice = tagger.apply(firstSliceOf.apply(id));
             customs.publish(slice);
             node.runShard();
             node.certify(slice);

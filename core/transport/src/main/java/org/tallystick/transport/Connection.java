@@ -91,6 +91,11 @@ public final class Connection {
         return isOpen;
     }
 
+    /** Whether it has ever been open. Ask on its loop. */
+    boolean hasOpened() {
+ return handler != null;
+ }
+
     /** False while much is waiting to be sent. {@link ConnectionHandler#onWritable} follows. */
     public boolean isWritable() {
         return isOpen && queuedBytes <= writableBytes;

@@ -1,5 +1,8 @@
 package org.tallystick.transport;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Objects;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -27,7 +30,7 @@ import org.tallystick.ledger.roster.Address;
  * its own name servers, so no host's lookup ever waits behind another's: each has at most one, on a thread of its own.
  *
  * <p>A host whose lookup fails or is slow keeps its last address. That is safe, since only the handshake says who is there.
- * Of a name's several addresses it uses the first that accepts a connection, until a connection to that one fails.
+ * Of a name's several addresses it uses the first that accepts a connection, until a connection to that one fails to open. It then looks on from the next.
  */
 final class Resolver {
     static final Resolver SYSTEM = new Resolver(Resolver::addressesOf);
@@ -60,10 +63,10 @@ final class Resolver {
         }
     }
 
-    /** Connecting to what {@link #resolve} gave has failed. */
-    void onFailed(Address address) {
+    /** A connection to what {@link #resolve} gave has ended before its handshake did. */
+    void onFailed(Address address, InetSocketAddress tried) {
         Host host = hosts.get(address);
-        if (host != null) {
+        if (host != null && Objects.equals(host.last, tried.getAddress())) {
             host.hasFailed = true;
         }
     }
@@ -128,10 +131,14 @@ final class Resolver {
                 return known;
             }
             hasFailed = false;
-            return all.stream()
+            var inTurn = new ArrayList<>(all);
+            if (known != null) {
+                Collections.rotate(inTurn, -1 - all.indexOf(known));
+            }
+            return inTurn.stream()
                     .filter(candidate -> all.size() > 1 && accepts(candidate))
                     .findFirst()
-                    .orElse(all.isEmpty() ? null : all.get(0));
+                    .orElse(all.isEmpty() ? null : inTurn.get(0));
         }
 
         private boolean accepts(InetAddress candidate) {

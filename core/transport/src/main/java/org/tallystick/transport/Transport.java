@@ -168,12 +168,17 @@ public final class Transport implements AutoCloseable {
             Resolver.SYSTEM.resolve(
                     address,
                     loop,
-                    resolved -> channel.connect(resolved).addListener(attempt -> {
+                    resolved -> {
+                        channel.closeFuture().addListener(closed -> {
+                            if (!connection.hasOpened()) {
+                                Resolver.SYSTEM.onFailed(address, resolved);
+                            }
+                        });
+                        channel.connect(resolved).addListener(attempt -> {
                         if (!attempt.isSuccess()) {
-                            Resolver.SYSTEM.onFailed(address);
                             connection.fail(unreachable(address, attempt.cause()));
                         }
-                    }));
+                    });});
         });
         return connection;
     }

@@ -66,8 +66,24 @@ class ResolverTest {
         }
         assertThat(ask(resolver, address).join().getAddress()).isEqualTo(HOME);
 
-        resolver.onFailed(address);
+        resolver.onFailed(address, new InetSocketAddress(HOME, address.port()));
         assertThat(ask(resolver, address).join().getAddress()).isEqualTo(deaf);
+    }
+
+    @Test
+    void anAddressThatAcceptsAndThenFailsGivesWayToTheNext() throws Exception {
+        InetAddress second = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+        var resolver = new Resolver(host -> List.of(HOME, second));
+        try (var balancer = new ServerSocket(0, 8, HOME);
+                var node = new ServerSocket(balancer.getLocalPort(), 8, second)) {
+            var address = new Address("member.test", node.getLocalPort());
+            InetSocketAddress first = ask(resolver, address).join();
+
+            for (int failures = 0; failures < 2; failures++) {
+                resolver.onFailed(address, first);
+                assertThat(ask(resolver, address).join().getAddress()).isEqualTo(second);
+            }
+        }
     }
 
     private List<InetAddress> silent() {
