@@ -224,6 +224,17 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-stress-203](bug-stress-203.md) | STRESS-203: a subscriber silently missed its partitions beyond 16,384 |
 | [bug-stress-201](bug-stress-201.md) | STRESS-201: questions for one distant member piled up without bound |
 | [bug-stress-202](bug-stress-202.md) | STRESS-202: one wide consumer stopped all groups and idempotent producers of its app |
+| [bug-proof-203](bug-proof-203.md) | PROOF-203: the verifier's page showed a long key as the message |
+| [bug-proof-202](bug-proof-202.md) | PROOF-202: `tally verify FOLDER` exited 0 over an altered receipt |
+| [bug-proof-204](bug-proof-204.md) | PROOF-204: commands printed direction marks and invisible characters as they were |
+| [bug-lib-204](bug-lib-204.md) | LIB-204: `--from-beginning` exited 0 after a real gap |
+| [bug-lib-206](bug-lib-206.md) | LIB-206: the older process of a named ID fenced the newer one |
+| [bug-safe-202](bug-safe-202.md) | SAFE-202: at the highest session, a message that was never logged was called logged |
+| [bug-lib-208](bug-lib-208.md) | LIB-208: one overlong topic name crippled the whole client |
+| [bug-lib-212](bug-lib-212.md) | LIB-212: packed messages crashed `tally subscribe` at every start |
+| [bug-lib-213](bug-lib-213.md) | LIB-213: a listener that threw stopped a client of a `ClientRuntime` |
+| [bug-stress-206](bug-stress-206.md) | STRESS-206: closed registers filled a connection's 1,024 publisher IDs |
+| [bug-spec-5](bug-spec-5.md) | SPEC-5: a name's second address was never tried if the first accepted and then failed |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |

@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -35,6 +37,9 @@ import picocli.CommandLine.Parameters;
 final class SubscribeCommand implements Callable<Integer> {
     /** The name is stored with a length of 16 bits, at up to three bytes a character. */
     private static final int MAX_GROUP_CHARACTERS = 10_000;
+
+    /** How long --idle bears a silence that is not known to be idleness. */
+    private static final Duration LONGEST_HOLD_UP = Duration.ofMinutes(1);
 
     @Parameters(paramLabel = "TOPIC")
     private String topicName = "";
@@ -73,8 +78,8 @@ final class SubscribeCommand implements Callable<Integer> {
                     "If a message of an encrypted topic cannot be opened, say so on stderr, go on, and exit 1 at the end. Default: stop there.")
     private boolean skipsUnreadable;
 
-    /** The partitions in which the group has a position, or this run has come to one. */
-    private final Set<TopicPartition> begun = new HashSet<>();
+    /** For a reader that begins now with --from-beginning, the first offset that each partition still keeps. */
+    private final Map<TopicPartition, CompletableFuture<Long>> firstKept = new HashMap<>();
 
     private final Set<TopicPartition> warnedOf = ConcurrentHashMap.newKeySet();
 
@@ -148,10 +153,15 @@ final class SubscribeCommand implements Callable<Integer> {
     /** If it fails, closing the client is enough. */
     private MessageFeed open(TallyClient client, Start start) {
         Topic topic = TopicArguments.find(client, topicName, partition);
-        if (group != null && shares) {
-            try (SavedPositions saved = client.savedPositions(group)) {
-                begun.addAll(saved.load().join().byPartition().keySet());
+        if (fromBeginning && !hasGroupBegun(client)) {
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                var name = new TopicPartition(topicName, index);
+                if (partition == null || partition == index) {
+                    firstKept.put(name, client.spanOfOffsets(name).handle((span, error) -> error == null ? span.start().nextOffset() : 0));
+                }
             }
+        }
+        if (group != null && shares) {
             GroupSubscriber member = client.joinGroup(group, topicName, start, this::onWarning);
             member.whenStarted().join();
             return new MessageFeed.Share(member);
@@ -166,6 +176,15 @@ final class SubscribeCommand implements Callable<Integer> {
             subscriber.seek(new TopicPartition(topicName, partition), start).join();
         }
         return new MessageFeed.Whole(subscriber, saved);
+    }
+
+    private boolean hasGroupBegun(TallyClient client) {
+        if (group == null) {
+            return false;
+        }
+        try (SavedPositions saved = client.savedPositions(group)) {
+            return saved.load().join().byPartition().keySet().stream().anyMatch(name -> name.topic().equals(topicName));
+        }
     }
 
     private Start start() {
@@ -201,10 +220,14 @@ final class SubscribeCommand implements Callable<Integer> {
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Terminal.showsOutput();
         long printed = 0;
+        long servedAtNanos = System.nanoTime();
         while (printed < max) {
             List<Message> messages = poll(feed);
-            // A partition whose position is contradicted is silent until its error comes, and is not idle.
-            if (messages.isEmpty() && idle != null && !feed.wasHeldUp()) {
+            if (messages.isEmpty() && idle != null) {
+                if (feed.wasHeldUp()) {
+                    requireServedWithin(idle.plus(LONGEST_HOLD_UP), servedAtNanos);
+                    continue;
+                }
                 if (max == Long.MAX_VALUE) {
                     return;
                 }
@@ -213,19 +236,24 @@ final class SubscribeCommand implements Callable<Integer> {
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
             for (Message message : taken) {
                 write(message, out, isTerminal);
-                begun.add(message.topicPartition());
                 printed++;
             }
             out.flush();
             if (!taken.isEmpty()) {
                 feed.save(taken.stream().map(Message::positionAfter).toList());
             }
+            servedAtNanos = System.nanoTime();
+        }
+    }
+
+    private void requireServedWithin(Duration allowed, long servedAtNanos) {
+        if (Duration.ofNanos(System.nanoTime() - servedAtNanos).compareTo(allowed) > 0) {
+            throw new CommandException("The output may not be complete: the members do not serve all of " + topicName + ". Check `tally status`, then read again.");
         }
     }
 
     private void resume(SavedPositions saved, Subscriber subscriber, Topic topic, Start start) {
         var positions = new HashMap<>(saved.load().join().byPartition());
-        begun.addAll(positions.keySet());
         saved.resume(subscriber, topic, start).join();
 
         // The save fences an earlier reader, and makes the reported positions this key's own, so that they are reported
@@ -272,8 +300,8 @@ final class SubscribeCommand implements Callable<Integer> {
                 System.err.println("Gap: " + gap);
                 // Whoever asks for the first message that is still kept has not missed those before it.
                 // But where a position has expired, so may messages that the group never read.
-                boolean isBeforeTheStart =
-                        begun.add(gap.topicPartition()) && fromBeginning && !warnedOf.contains(gap.topicPartition());
+                CompletableFuture<Long> first = firstKept.get(gap.topicPartition());
+                boolean isBeforeTheStart = first != null && gap.toOffset() <= first.join() && !warnedOf.contains(gap.topicPartition());
                 if (firstMissed == null && !isBeforeTheStart) {
                     firstMissed = gap;
                 }

@@ -51,7 +51,7 @@ final class EngineDriver implements Runnable {
         this.ownsSockets = ownsSockets;
         this.network = networkOf.apply(this, proofs);
         this.engine =
-                new ClientEngine(identity, options.withProofs(proofs), network, new SplittableRandom(SEEDS.nextLong()));
+                new ClientEngine(identity, options.withProofs(proofs).withListener(new GuardedListener(options.listener())), network, new SplittableRandom(SEEDS.nextLong()));
     }
 
     boolean isOwnThread() {
@@ -68,9 +68,10 @@ final class EngineDriver implements Runnable {
         requestTurn();
     }
 
+    /** If the input throws, the future fails with that. */
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> input) {
         var result = new CompletableFuture<T>();
-        submit(() -> input.get().whenComplete((value, error) -> {
+        submit(() -> CompletableFuture.completedFuture(input).thenCompose(Supplier::get).whenComplete((value, error) -> {
             if (error == null) {
                 result.complete(value);
             } else {

@@ -121,7 +121,8 @@ final class PollBuffer {
             if (isClosed) {
                 throw ClientException.closed();
             }
-            while (hasNext() && taken.size() < MAX_POLL_MESSAGES) {
+            int unpackedBytes = 0;
+ while (hasNext() && taken.size() < MAX_POLL_MESSAGES && unpackedBytes < FULL_BYTES) {
                 Item next = items.element();
                 if ((next.message == null || next.error != null) && !taken.isEmpty()) {
                     break;
@@ -134,6 +135,7 @@ final class PollBuffer {
                     throw new ClientException(next.gap);
                 }
                 taken.add(next.message);
+ unpackedBytes += Objects.requireNonNull(next.message).unpackedBytes();
             }
         });
         return taken;

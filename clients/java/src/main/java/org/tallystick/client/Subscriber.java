@@ -25,8 +25,6 @@ import org.tallystick.ledger.governance.TopicLayout;
 
 /** Reads verified messages from any number of partitions. Thread-safe, but poll from one thread to keep the order. */
 public final class Subscriber implements AutoCloseable {
-    private static final System.Logger LOG = System.getLogger(Subscriber.class.getName());
-
     private final TallyClient client;
     private final EngineDriver driver;
     private final @Nullable MessageHandler handler;
@@ -65,6 +63,7 @@ public final class Subscriber implements AutoCloseable {
      * its beginning, or from the same time.
      */
     public CompletableFuture<Void> subscribe(String topic, Start start) {
+ Objects.requireNonNull(topic, "The topic is null");
         if (start instanceof Position) {
             throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
         }
@@ -252,7 +251,7 @@ public final class Subscriber implements AutoCloseable {
                 }
                 positions.put(after.topicPartition(), after);
             }
-            try {
+            GuardedListener.guard(() -> {
                 if (item.error() != null) {
                     handler.onUnreadable(item.error());
                 } else if (item.message() != null) {
@@ -260,13 +259,7 @@ public final class Subscriber implements AutoCloseable {
                 } else {
                     handler.onGap(Objects.requireNonNull(item.gap()));
                 }
-            } catch (RuntimeException e) {
-                LOG.log(
-                        System.Logger.Level.ERROR,
-                        "The handler failed before offset " + after.nextOffset() + " of " + after.topicPartition()
-                                + ". Reading goes on.",
-                        e);
-            }
+            }, () -> "The handler failed before offset " + after.nextOffset() + " of " + after.topicPartition() + ". Reading goes on.");
         }
 
         @Override
@@ -274,7 +267,7 @@ public final class Subscriber implements AutoCloseable {
             if (handler == null) {
                 buffer.add(error);
             } else {
-                handler.onError(error);
+                GuardedListener.guard(() -> handler.onError(error), () -> "The handler failed on this error: " + error.getMessage());
             }
         }
     }

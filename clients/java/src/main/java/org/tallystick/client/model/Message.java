@@ -150,6 +150,11 @@ public final class Message {
         return record.remaining() + (plain == record ? 0 : plain.remaining());
     }
 
+    /** About the further memory that it takes once its content has been asked for. This call unpacks nothing. */
+    public int unpackedBytes() {
+        return Content.unpackedBytesOf(plain);
+    }
+
     public int recordBytes() {
         return record.remaining();
     }

@@ -128,10 +128,7 @@ class GroupGoesOnTest {
         String subscribe = "subscribe brief --from-beginning --idle 1";
         rig.tally(subscribe + " --group late").succeeded();
         rig.shell("echo missed | tally publish brief").succeeded();
-        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
-        while (!rig.tally(subscribe).succeeded().err().contains("Gap:")) {
-            assertThat(System.nanoTime() - deadline).as("the message expires").isNegative();
-        }
+        awaitAGap(subscribe);
 
         Result late = rig.tally(subscribe + " --group late");
         assertThat(late.exitCode()).isOne();
@@ -146,6 +143,27 @@ class GroupGoesOnTest {
             Result read = reader.finish();
             assertThat(read.lines()).containsExactly("next");
             assertThat(read.exitCode()).isOne();
+        }
+    }
+
+    @Test
+    void soDoesOneThatMissedThemInAPartitionThatWasAddedSinceTheGroupBegan() {
+        rig.tally("topic create grown --retention 1s").succeeded();
+        String subscribe = "subscribe grown --from-beginning --idle 1";
+        rig.tally(subscribe + " --group early").succeeded();
+        rig.tally("topic grow grown --partitions 2").succeeded();
+        rig.shell("echo missed | tally publish grown --partition 1").succeeded();
+        awaitAGap(subscribe);
+
+        Result early = rig.tally(subscribe + " --group early");
+        assertThat(early.exitCode()).isOne();
+        assertThat(early.err()).contains("The output is not complete");
+    }
+
+    private static void awaitAGap(String subscribe) {
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (!rig.tally(subscribe).succeeded().err().contains("Gap:")) {
+            assertThat(System.nanoTime() - deadline).as("the message expires").isNegative();
         }
     }
 

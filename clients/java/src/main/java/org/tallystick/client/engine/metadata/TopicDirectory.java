@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.metadata;
 
+import org.tallystick.ledger.roster.Names;
 import static org.tallystick.client.engine.time.ClientTimings.RENEWAL_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
@@ -444,7 +445,11 @@ public final class TopicDirectory {
         }
 
         void start() {
-            if (trusted.roster().groups().size() == 1) {
+            if (!Names.isValid(name)) {
+                // A node would close the connection over such a question.
+                scheduler.later(() -> fail(new ClientException(Failure.NO_SUCH_TOPIC,
+                        "There is no topic '" + name + "', because a name must be 1 to " + Names.MAX_LENGTH + " letters, digits, '.', '_' or '-'.")));
+            } else if (trusted.roster().groups().size() == 1) {
                 askRoot();
             } else {
                 askFollower();
