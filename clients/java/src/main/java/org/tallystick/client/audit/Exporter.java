@@ -1,5 +1,7 @@
 package org.tallystick.client.audit;
 
+import java.util.ArrayList;
+import org.tallystick.ledger.log.ChainHead;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -115,12 +117,53 @@ final class Exporter {
                             false);
                 }
                 auditor.requireNotLost(log, range.certificate());
-                write(range, out);
+                for (CertifiedRange part : withoutExcess(range, member)) {
+ write(part, out);
+ }
                 isDone =
                         range.last().header().nextOffset() >= endOffset && !auditor.mayBeLost(log, range.certificate());
             }
         }
         return true;
+    }
+
+    /** A member that has caught up may hold only a certificate far past the end. The file then takes that of the member with the nearest. */
+    private List<CertifiedRange> withoutExcess(CertifiedRange range, int server) throws InterruptedException {
+        ChainHead needed = range.batches().stream().filter(batch -> batch.nextOffset() >= endOffset).findFirst().orElse(range.last()).head();
+        List<CertifiedRange> shortest = List.of(range);
+        for (int member : auditor.membersFor(log)) {
+            if (member != server && endOf(shortest) > needed.nextOffset()) {
+                List<CertifiedRange> other = rangesUpTo(needed, range.first().height() - 1, member);
+                shortest = !other.isEmpty() && endOf(other) < endOf(shortest) ? other : shortest;
+            }
+        }
+        return shortest;
+    }
+
+    private static long endOf(List<CertifiedRange> ranges) {
+        return ranges.get(ranges.size() - 1).last().nextOffset();
+    }
+
+    /** Empty unless the member proves that very batch within its turn. */
+    private List<CertifiedRange> rangesUpTo(ChainHead needed, long afterHeight, int member) throws InterruptedException {
+        long startNanos = auditor.nanoTime();
+        var copy = new MemberCopy(auditor, log, member, afterHeight, null);
+        var ranges = new ArrayList<CertifiedRange>();
+        try {
+            while (copy.height() < needed.height() && auditor.nanoTime() - startNanos <= TURN_NANOS) {
+                CertifiedRange next = copy.next(needed.height(), auditor.patienceWith(log, member));
+                if (next == null || auditor.mayBeLost(log, next.certificate())) {
+                    break;
+                }
+                ranges.add(next);
+                if (next.batches().stream().anyMatch(batch -> batch.head().equals(needed))) {
+                    return ranges;
+                }
+            }
+        } catch (MemberCopy.Flaw flaw) {
+            auditor.onFlaw(log, member, flaw, report);
+        }
+        return List.of();
     }
 
     /** The height that holds the offset, or 0 if the member does not say. It is only the member's word. */

@@ -32,6 +32,7 @@ class TrickledAuditTest {
     private final AtomicLong nanos = new AtomicLong();
     private final Auditor auditor = new Auditor(() -> proofFactory.roster, this::ask, nanos::get);
     private int liarsBatches = 1;
+ private int othersBatches = 100;
 
     TrickledAuditTest() {
         ChainHead head = proofFactory.genesis(ProofFactory.PARTITION);
@@ -50,6 +51,18 @@ class TrickledAuditTest {
         assertThat(ProofFiles.check(file.toByteArray(), proofFactory.roster).toJson())
                 .contains("\"valid\":true", "\"firstOffset\":\"0\",\"nextOffset\":\"300\"");
         assertThat(Duration.ofNanos(nanos.get())).isLessThan(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void anExportEndsAtTheNearestCertificateThatAnyMemberHas() throws Exception {
+        liarsBatches = 200;
+        othersBatches = 1;
+        var file = new ByteArrayOutputStream();
+
+        auditor.export(LOG, proofFactory.placement(), 10, 20, file, report);
+
+        assertThat(ProofFiles.check(file.toByteArray(), proofFactory.roster).toJson())
+                .contains("\"valid\":true", "\"firstOffset\":\"10\",\"nextOffset\":\"20\"");
     }
 
     @Test
@@ -79,7 +92,7 @@ class TrickledAuditTest {
         ToClient answer;
         if (request instanceof ToNode.Fetch fetch) {
             int from = (int) fetch.afterHeight();
-            List<Batch> part = log.subList(from, Math.min(BATCHES, from + (member == LIAR ? liarsBatches : 100)));
+            List<Batch> part = log.subList(from, Math.min(BATCHES, from + (member == LIAR ? liarsBatches : othersBatches)));
             nanos.addAndGet(member == LIAR ? Duration.ofSeconds(9).toNanos() : 0);
             answer =
                     new ToClient.Fetched(0, ProofFactory.PARTITION, proofFactory.certified(part.toArray(Batch[]::new)));
