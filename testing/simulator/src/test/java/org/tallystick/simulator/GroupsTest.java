@@ -1,5 +1,7 @@
 package org.tallystick.simulator;
 
+import java.time.Duration;
+import org.tallystick.client.model.PublisherOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -69,6 +71,22 @@ class GroupsTest {
         leaf.startAll();
 
         publishAndRead(topic);
+    }
+
+    @Test
+    void aPublisherWhoseIdHasExpiredInAnOutageGoesOnWhileGroupZeroIsDown() {
+        Topic topic = topics.get(1);
+        var sender = new TestPublisher(exchange, exchange.newApp(1, "teller"), PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5)));
+        sender.send(topic, 0, "before").await();
+        create();
+        exchange.runFor(5 * SECOND);
+        exchange.groups().forEach(SimulatedExchange::cutPowerEverywhere);
+        sender.send(topic, 0, "during");
+        exchange.runFor(420 * SECOND);
+
+        exchange.group(1).startAll();
+
+        assertThat(sender.await().receipts).containsKey("during");
     }
 
     @Test

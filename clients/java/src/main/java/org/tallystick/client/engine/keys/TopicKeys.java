@@ -202,6 +202,20 @@ public final class TopicKeys implements RecordSealer {
                 .orElse(null);
     }
 
+    /** Whether a recovery may have lost the grant of a key that has sealed logged messages. */
+    public boolean mayLackLostKeys() {
+        return recovery > 0;
+    }
+
+    /** Has {@link #match} try that key too. Returns false if the app cannot derive it. */
+    public boolean recall(TopicKeyId id) {
+        TopicKey key = key(id);
+        if (key != null) {
+            keys.putIfAbsent(id, key);
+        }
+        return key != null;
+    }
+
     /** Not negative. Without the topic's keys, nobody can tell which partition a guessed key would go to. */
     public int hashOf(byte[] messageKey) {
         return ByteBuffer.wrap(Objects.requireNonNull(partitioner).hash(messageKey))

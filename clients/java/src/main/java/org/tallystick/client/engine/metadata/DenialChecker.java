@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.metadata;
 
+import java.util.function.IntFunction;
+import org.tallystick.ledger.roster.GroupTree;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +31,7 @@ public final class DenialChecker {
 
     private final AppId app;
     private final GovernanceReader governance;
+    private final IntFunction<GovernanceReader> followers;
     private final IntConsumer onLost;
     /** One look at the log serves all that were refused before it began. */
     private Map<Question, Map<Object, Consumer<ClientException>>> waiting = new LinkedHashMap<>(0);
@@ -36,7 +39,8 @@ public final class DenialChecker {
     private boolean isLooking;
     private boolean isClosed;
 
-    DenialChecker(AppId app, GovernanceReader governance, IntConsumer onLost) {
+    DenialChecker(AppId app, GovernanceReader governance, IntFunction<GovernanceReader> followers, IntConsumer onLost) {
+ this.followers = followers;
         this.onLost = onLost;
         this.app = app;
         this.governance = governance;
@@ -68,13 +72,14 @@ public final class DenialChecker {
         look();
     }
 
-    /** Reads the log at least up to the height. The answer is the denial, if there is one, and the catalog, if it could be read. */
+    /** Reads that group's copy of the log at least up to the height, since group 0 may be down (P8). The answer is the denial, if there is one, and the catalog, if it could be read. */
     public void checkAt(
-            long height,
+            int group, long height,
             int partition,
             PublisherId publisher,
             BiConsumer<@Nullable ClientException, @Nullable Catalog> answer) {
-        governance.readUpTo(
+        GovernanceReader reader = group == GroupTree.ROOT ? governance : followers.apply(group);
+        reader.readUpTo(
                 height,
                 (catalog, isConfirmed) ->
                         answer.accept(denial(catalog, new Question(partition, Right.PUBLISH, publisher)), catalog),

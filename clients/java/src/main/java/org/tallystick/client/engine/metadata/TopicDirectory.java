@@ -112,7 +112,7 @@ public final class TopicDirectory {
         this.app = app;
         this.routes = routes;
         this.governance = newReader(GroupTree.ROOT);
-        this.denials = new DenialChecker(app, governance, this::onLost);
+        this.denials = new DenialChecker(app, governance, this::follower, this::onLost);
         this.lossCheck = new LostDecisionsCheck(scheduler, trusted, routes.main(GroupTree.ROOT), this::learnKept);
         this.receipts = new ReceiptFactory(trusted);
         this.placements = new PlacementFetcher(scheduler, trusted);

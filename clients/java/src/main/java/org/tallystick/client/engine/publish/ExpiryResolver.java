@@ -95,13 +95,13 @@ final class ExpiryResolver {
             finish();
             return;
         }
-        denials.checkAt(absence.governanceHeight(), sequencer.partition, publisher, (denial, catalog) -> {
+        denials.checkAt(route.group, absence.governanceHeight(), sequencer.partition, publisher, (denial, catalog) -> {
             if (denial != null && isCurrent()) {
                 sequencer.onForbidden(denial);
             } else if (catalog != null) {
                 sequencer.onAbsent(absence, catalog);
             } else {
-                // The proof is there, and only group 0 is missing. That is an outage like any other.
+                // The proof is there, and only the governance log is missing. That is an outage like any other.
                 answeredSinceMicros = Scheduler.NEVER;
             }
             finish();

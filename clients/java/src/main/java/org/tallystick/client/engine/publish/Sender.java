@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.publish;
 
+import org.tallystick.client.engine.metadata.KeyWatch;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
@@ -449,16 +450,27 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (message == null || message.keyWatch == null) {
             return false;
         }
-        message.keyWatch.confirm(
-                () -> {
-                    try {
-                        take(from, logged);
-                    } catch (InvalidProofException e) {
-                        from.fail(e);
+        KeyWatch watch = message.keyWatch;
+        Runnable compare = () -> {
+            try {
+                take(from, logged);
+            } catch (InvalidProofException e) {
+                from.fail(e);
+            }
+        };
+        Runnable giveUp = () -> {
+            if (sequencer.conflictingWith(logged) != null) {
+                sequencer.giveUp(ClientException.outcomeUnknown("Its number is taken, and the keys to compare it with cannot be read"));
+            }
+        };
+        watch.confirm(() -> {
+                    if (watch.keys().mayLackLostKeys() && sequencer.conflictingWith(logged) != null) {
+                        LostKeys.recall(from, logged.proof(), watch, compare, giveUp);
+                    } else {
+                        compare.run();
                     }
                 },
-                error -> sequencer.giveUp(ClientException.outcomeUnknown(
-                        "Its number is taken, and the keys to compare it with cannot be read")));
+                error -> giveUp.run());
         return true;
     }
 
