@@ -135,7 +135,8 @@ final class ExportCommand implements Callable<Integer> {
         if (extra > allowedExtra) {
             Files.delete(out);
             throw new CommandException("Nothing was written, because the file would disclose " + disclosure
-                    + "\nAn export can only hold whole batches, up to one whose certificate a member has kept. To accept that, pass --allow-extra " + extra
+                    + "\nAn export can only hold whole batches, up to one whose certificate a member has kept. To accept that, pass --allow-extra "
+                    + extra
                     + ". `tally receipt` proves one message, and shows no other.");
         }
         if (extra > 0) {

@@ -1,18 +1,18 @@
 package org.tallystick.cli;
 
-import java.nio.CharBuffer;
-import java.util.Objects;
-import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Roster;
@@ -45,8 +45,12 @@ final class SafeText {
 
     /** Like {@link #printable(String)}, but line feeds stay. */
     static String printableLines(String text) {
-        return DECEPTIVE.matcher(text).replaceAll(found -> Matcher.quoteReplacement(found.group().chars()
-                .mapToObj(unit -> "\\u" + HexFormat.of().toHexDigits((char) unit)).collect(Collectors.joining())));
+        return DECEPTIVE
+                .matcher(text)
+                .replaceAll(found -> Matcher.quoteReplacement(found.group()
+                        .chars()
+                        .mapToObj(unit -> "\\u" + HexFormat.of().toHexDigits((char) unit))
+                        .collect(Collectors.joining())));
     }
 
     static String printable(byte @Nullable [] bytes) {
@@ -63,7 +67,10 @@ final class SafeText {
         var text = CharBuffer.allocate(in.remaining());
         var shown = new StringBuilder();
         while (in.hasRemaining()) {
-            boolean isStray = StandardCharsets.UTF_8.newDecoder().decode(in, text.clear(), true).isError();
+            boolean isStray = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(in, text.clear(), true)
+                    .isError();
             shown.append(escape.apply(text.flip().toString()));
             if (isStray) {
                 shown.append("\\x").append(HexFormat.of().toHexDigits(in.get()));

@@ -1,7 +1,5 @@
 package org.tallystick.cli;
 
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -10,11 +8,12 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.GroupSubscriber;
@@ -157,7 +156,11 @@ final class SubscribeCommand implements Callable<Integer> {
             for (int index = 0; index < topic.partitionCount(); index++) {
                 var name = new TopicPartition(topicName, index);
                 if (partition == null || partition == index) {
-                    firstKept.put(name, client.spanOfOffsets(name).handle((span, error) -> error == null ? span.start().nextOffset() : 0));
+                    firstKept.put(
+                            name,
+                            client.spanOfOffsets(name)
+                                    .handle((span, error) ->
+                                            error == null ? span.start().nextOffset() : 0));
                 }
             }
         }
@@ -183,7 +186,8 @@ final class SubscribeCommand implements Callable<Integer> {
             return false;
         }
         try (SavedPositions saved = client.savedPositions(group)) {
-            return saved.load().join().byPartition().keySet().stream().anyMatch(name -> name.topic().equals(topicName));
+            return saved.load().join().byPartition().keySet().stream()
+                    .anyMatch(name -> name.topic().equals(topicName));
         }
     }
 
@@ -248,7 +252,8 @@ final class SubscribeCommand implements Callable<Integer> {
 
     private void requireServedWithin(Duration allowed, long servedAtNanos) {
         if (Duration.ofNanos(System.nanoTime() - servedAtNanos).compareTo(allowed) > 0) {
-            throw new CommandException("The output may not be complete: the members do not serve all of " + topicName + ". Check `tally status`, then read again.");
+            throw new CommandException("The output may not be complete: the members do not serve all of " + topicName
+                    + ". Check `tally status`, then read again.");
         }
     }
 
@@ -301,7 +306,8 @@ final class SubscribeCommand implements Callable<Integer> {
                 // Whoever asks for the first message that is still kept has not missed those before it.
                 // But where a position has expired, so may messages that the group never read.
                 CompletableFuture<Long> first = firstKept.get(gap.topicPartition());
-                boolean isBeforeTheStart = first != null && gap.toOffset() <= first.join() && !warnedOf.contains(gap.topicPartition());
+                boolean isBeforeTheStart =
+                        first != null && gap.toOffset() <= first.join() && !warnedOf.contains(gap.topicPartition());
                 if (firstMissed == null && !isBeforeTheStart) {
                     firstMissed = gap;
                 }

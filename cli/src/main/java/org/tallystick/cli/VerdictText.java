@@ -156,7 +156,7 @@ final class VerdictText {
         if (value == null || value.length <= MAX_SHOWN_BYTES) {
             return SafeText.exact(value);
         }
-        return SafeText.exact(Arrays.copyOf(value, MAX_SHOWN_BYTES)) + "... ("
-                + SafeText.count(value.length, "byte") + ")";
+        return SafeText.exact(Arrays.copyOf(value, MAX_SHOWN_BYTES)) + "... (" + SafeText.count(value.length, "byte")
+                + ")";
     }
 }

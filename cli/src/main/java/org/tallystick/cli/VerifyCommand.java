@@ -1,8 +1,7 @@
 package org.tallystick.cli;
 
-import java.io.InputStream;
-import org.tallystick.client.offline.ProofFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
@@ -45,10 +45,7 @@ final class VerifyCommand implements Callable<Integer> {
     /** A rival's folder may hold a pipe, which would never end. */
     private static List<Path> filesIn(Path folder) throws IOException {
         try (Stream<Path> entries = Files.find(
-                folder,
-                Integer.MAX_VALUE,
-                (entry, kind) -> !kind.isDirectory(),
-                FileVisitOption.FOLLOW_LINKS)) {
+                folder, Integer.MAX_VALUE, (entry, kind) -> !kind.isDirectory(), FileVisitOption.FOLLOW_LINKS)) {
             List<Path> all = entries.sorted().toList();
             var found = new ArrayList<Path>();
             for (Path entry : all) {
@@ -57,7 +54,8 @@ final class VerifyCommand implements Callable<Integer> {
                 }
             }
             if (found.size() < all.size()) {
-                System.err.println("Left out in " + SafeText.printable(folder) + ": " + SafeText.count(all.size() - found.size(), "hidden file") + " of another kind.");
+                System.err.println("Left out in " + SafeText.printable(folder) + ": "
+                        + SafeText.count(all.size() - found.size(), "hidden file") + " of another kind.");
             }
             if (found.isEmpty()) {
                 throw new CommandException(
@@ -74,7 +72,8 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private static boolean isHidden(Path relative) {
-        return StreamSupport.stream(relative.spliterator(), false).anyMatch(name -> name.toString().startsWith("."));
+        return StreamSupport.stream(relative.spliterator(), false)
+                .anyMatch(name -> name.toString().startsWith("."));
     }
 
     /** A topic's name may begin with a dot, and so may those of its receipts. */

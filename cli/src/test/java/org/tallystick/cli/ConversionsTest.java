@@ -46,7 +46,8 @@ class ConversionsTest {
             assertThat(SafeText.printable(Character.toString(unseen))).matches("(\\\\u[0-9a-f]{4})+");
         }
         assertThat(SafeText.printable("Zürich\t東京")).isEqualTo("Zürich\t東京");
-        assertThat(SafeText.printable(new byte[] {'a', (byte) 0xff, 'b', (byte) 0xe2})).isEqualTo("a\\xffb\\xe2");
+        assertThat(SafeText.printable(new byte[] {'a', (byte) 0xff, 'b', (byte) 0xe2}))
+                .isEqualTo("a\\xffb\\xe2");
     }
 
     @Test

@@ -1,10 +1,7 @@
 package org.tallystick.serving;
 
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.SliceVerdict;
@@ -38,8 +35,8 @@ final class PublishHandler {
     /** In the order of their last use. */
     private final LinkedHashSet<PublisherId> publishers = new LinkedHashSet<>();
 
- /** The last of those, unless it is null. */
- private @Nullable PublisherId lastPublisher;
+    /** The last of those, unless it is null. */
+    private @Nullable PublisherId lastPublisher;
 
     private int forgeries;
     private boolean isPaused;

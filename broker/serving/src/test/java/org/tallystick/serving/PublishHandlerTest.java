@@ -1,14 +1,14 @@
 package org.tallystick.serving;
 
-import java.util.function.IntFunction;
-import org.tallystick.ledger.log.PublisherId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.inspect.SliceVerdict;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
@@ -43,7 +43,8 @@ class PublishHandlerTest {
 
     @Test
     void aConnectionOutlivesAnyNumberOfNamedIds() {
-        publishUnderMoreIdsThanAreKept(id -> node.firstSlice(node.customs, 1, new PublisherId(node.customs.credential().app(), id)));
+        publishUnderMoreIdsThanAreKept(id -> node.firstSlice(
+                node.customs, 1, new PublisherId(node.customs.credential().app(), id)));
     }
 
     private void publishUnderMoreIdsThanAreKept(IntFunction<Submission> firstSliceOf) {

@@ -50,8 +50,11 @@ final class EngineDriver implements Runnable {
         this.thread = thread;
         this.ownsSockets = ownsSockets;
         this.network = networkOf.apply(this, proofs);
-        this.engine =
-                new ClientEngine(identity, options.withProofs(proofs).withListener(new GuardedListener(options.listener())), network, new SplittableRandom(SEEDS.nextLong()));
+        this.engine = new ClientEngine(
+                identity,
+                options.withProofs(proofs).withListener(new GuardedListener(options.listener())),
+                network,
+                new SplittableRandom(SEEDS.nextLong()));
     }
 
     boolean isOwnThread() {
@@ -71,13 +74,15 @@ final class EngineDriver implements Runnable {
     /** If the input throws, the future fails with that. */
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> input) {
         var result = new CompletableFuture<T>();
-        submit(() -> CompletableFuture.completedFuture(input).thenCompose(Supplier::get).whenComplete((value, error) -> {
-            if (error == null) {
-                result.complete(value);
-            } else {
-                result.completeExceptionally(error instanceof CompletionException ? error.getCause() : error);
-            }
-        }));
+        submit(() -> CompletableFuture.completedFuture(input)
+                .thenCompose(Supplier::get)
+                .whenComplete((value, error) -> {
+                    if (error == null) {
+                        result.complete(value);
+                    } else {
+                        result.completeExceptionally(error instanceof CompletionException ? error.getCause() : error);
+                    }
+                }));
         return result;
     }
 

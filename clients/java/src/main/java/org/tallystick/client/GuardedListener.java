@@ -5,6 +5,7 @@ import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.wire.Standing;
+
 /** Logs what the application's listener throws. It would otherwise end the connection in whose callback the client was running. */
 record GuardedListener(MemberListener listener) implements MemberListener {
     private static final System.Logger LOG = System.getLogger(TallyClient.class.getName());

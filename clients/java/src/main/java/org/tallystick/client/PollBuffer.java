@@ -122,7 +122,7 @@ final class PollBuffer {
                 throw ClientException.closed();
             }
             int unpackedBytes = 0;
- while (hasNext() && taken.size() < MAX_POLL_MESSAGES && unpackedBytes < FULL_BYTES) {
+            while (hasNext() && taken.size() < MAX_POLL_MESSAGES && unpackedBytes < FULL_BYTES) {
                 Item next = items.element();
                 if ((next.message == null || next.error != null) && !taken.isEmpty()) {
                     break;
@@ -135,7 +135,7 @@ final class PollBuffer {
                     throw new ClientException(next.gap);
                 }
                 taken.add(next.message);
- unpackedBytes += Objects.requireNonNull(next.message).unpackedBytes();
+                unpackedBytes += Objects.requireNonNull(next.message).unpackedBytes();
             }
         });
         return taken;

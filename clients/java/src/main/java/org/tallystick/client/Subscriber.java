@@ -63,7 +63,7 @@ public final class Subscriber implements AutoCloseable {
      * its beginning, or from the same time.
      */
     public CompletableFuture<Void> subscribe(String topic, Start start) {
- Objects.requireNonNull(topic, "The topic is null");
+        Objects.requireNonNull(topic, "The topic is null");
         if (start instanceof Position) {
             throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
         }
@@ -251,15 +251,18 @@ public final class Subscriber implements AutoCloseable {
                 }
                 positions.put(after.topicPartition(), after);
             }
-            GuardedListener.guard(() -> {
-                if (item.error() != null) {
-                    handler.onUnreadable(item.error());
-                } else if (item.message() != null) {
-                    handler.onMessage(item.message());
-                } else {
-                    handler.onGap(Objects.requireNonNull(item.gap()));
-                }
-            }, () -> "The handler failed before offset " + after.nextOffset() + " of " + after.topicPartition() + ". Reading goes on.");
+            GuardedListener.guard(
+                    () -> {
+                        if (item.error() != null) {
+                            handler.onUnreadable(item.error());
+                        } else if (item.message() != null) {
+                            handler.onMessage(item.message());
+                        } else {
+                            handler.onGap(Objects.requireNonNull(item.gap()));
+                        }
+                    },
+                    () -> "The handler failed before offset " + after.nextOffset() + " of " + after.topicPartition()
+                            + ". Reading goes on.");
         }
 
         @Override
@@ -267,7 +270,8 @@ public final class Subscriber implements AutoCloseable {
             if (handler == null) {
                 buffer.add(error);
             } else {
-                GuardedListener.guard(() -> handler.onError(error), () -> "The handler failed on this error: " + error.getMessage());
+                GuardedListener.guard(
+                        () -> handler.onError(error), () -> "The handler failed on this error: " + error.getMessage());
             }
         }
     }

@@ -93,8 +93,8 @@ public final class Connection {
 
     /** Whether it has ever been open. Ask on its loop. */
     boolean hasOpened() {
- return handler != null;
- }
+        return handler != null;
+    }
 
     /** False while much is waiting to be sent. {@link ConnectionHandler#onWritable} follows. */
     public boolean isWritable() {

@@ -165,20 +165,18 @@ public final class Transport implements AutoCloseable {
                             engine,
                             new ConnectionSetup(greeting.rosters(), greeting, unlimited, () -> tls.forget(engine)))
                     .start();
-            Resolver.SYSTEM.resolve(
-                    address,
-                    loop,
-                    resolved -> {
-                        channel.closeFuture().addListener(closed -> {
-                            if (!connection.hasOpened()) {
-                                Resolver.SYSTEM.onFailed(address, resolved);
-                            }
-                        });
-                        channel.connect(resolved).addListener(attempt -> {
-                        if (!attempt.isSuccess()) {
-                            connection.fail(unreachable(address, attempt.cause()));
-                        }
-                    });});
+            Resolver.SYSTEM.resolve(address, loop, resolved -> {
+                channel.closeFuture().addListener(closed -> {
+                    if (!connection.hasOpened()) {
+                        Resolver.SYSTEM.onFailed(address, resolved);
+                    }
+                });
+                channel.connect(resolved).addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        connection.fail(unreachable(address, attempt.cause()));
+                    }
+                });
+            });
         });
         return connection;
     }

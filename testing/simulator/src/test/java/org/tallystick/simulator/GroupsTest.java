@@ -1,15 +1,15 @@
 package org.tallystick.simulator;
 
-import java.time.Duration;
-import org.tallystick.client.model.PublisherOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.faults.lies.Lie;
@@ -76,7 +76,8 @@ class GroupsTest {
     @Test
     void aPublisherWhoseIdHasExpiredInAnOutageGoesOnWhileGroupZeroIsDown() {
         Topic topic = topics.get(1);
-        var sender = new TestPublisher(exchange, exchange.newApp(1, "teller"), PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5)));
+        var sender = new TestPublisher(
+                exchange, exchange.newApp(1, "teller"), PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5)));
         sender.send(topic, 0, "before").await();
         create();
         exchange.runFor(5 * SECOND);

@@ -1,11 +1,10 @@
 package org.tallystick.client.audit;
 
-import java.util.ArrayList;
-import org.tallystick.ledger.log.ChainHead;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +16,7 @@ import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -118,8 +118,8 @@ final class Exporter {
                 }
                 auditor.requireNotLost(log, range.certificate());
                 for (CertifiedRange part : withoutExcess(range, member)) {
- write(part, out);
- }
+                    write(part, out);
+                }
                 isDone =
                         range.last().header().nextOffset() >= endOffset && !auditor.mayBeLost(log, range.certificate());
             }
@@ -129,7 +129,11 @@ final class Exporter {
 
     /** A member that has caught up may hold only a certificate far past the end. The file then takes that of the member with the nearest. */
     private List<CertifiedRange> withoutExcess(CertifiedRange range, int server) throws InterruptedException {
-        ChainHead needed = range.batches().stream().filter(batch -> batch.nextOffset() >= endOffset).findFirst().orElse(range.last()).head();
+        ChainHead needed = range.batches().stream()
+                .filter(batch -> batch.nextOffset() >= endOffset)
+                .findFirst()
+                .orElse(range.last())
+                .head();
         List<CertifiedRange> shortest = List.of(range);
         for (int member : auditor.membersFor(log)) {
             if (member != server && endOf(shortest) > needed.nextOffset()) {
@@ -145,7 +149,8 @@ final class Exporter {
     }
 
     /** Empty unless the member proves that very batch within its turn. */
-    private List<CertifiedRange> rangesUpTo(ChainHead needed, long afterHeight, int member) throws InterruptedException {
+    private List<CertifiedRange> rangesUpTo(ChainHead needed, long afterHeight, int member)
+            throws InterruptedException {
         long startNanos = auditor.nanoTime();
         var copy = new MemberCopy(auditor, log, member, afterHeight, null);
         var ranges = new ArrayList<CertifiedRange>();

@@ -87,8 +87,11 @@ public record Content(
 
     /** How long the record says that it is once unpacked, as far as {@link #decode} would believe that. */
     static int unpackedBytesOf(ByteBuffer record) {
-        boolean isPacked = record.remaining() > Integer.BYTES && record.get(record.position()) != Compression.NONE.ordinal();
-        return isPacked ? Math.max(0, Math.min(record.getInt(record.position() + 1), Limits.MAX_RECORD_BYTES)) : record.remaining();
+        boolean isPacked =
+                record.remaining() > Integer.BYTES && record.get(record.position()) != Compression.NONE.ordinal();
+        return isPacked
+                ? Math.max(0, Math.min(record.getInt(record.position() + 1), Limits.MAX_RECORD_BYTES))
+                : record.remaining();
     }
 
     private static Content readBody(ByteReader in) {

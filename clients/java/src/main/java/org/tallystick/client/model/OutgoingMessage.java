@@ -1,9 +1,9 @@
 package org.tallystick.client.model;
 
-import java.util.Objects;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record OutgoingMessage(
         String topic, @Nullable Integer partition, @Nullable Long sequence, Content content) {
     public OutgoingMessage {
- Objects.requireNonNull(topic, "The topic is null");
+        Objects.requireNonNull(topic, "The topic is null");
         if (partition != null && partition < 0) {
             throw new IllegalArgumentException("Partitions count from 0, but " + partition + " was given");
         }

@@ -63,7 +63,9 @@ public final class ProofFiles {
 
     /** Whether it begins like a receipt, an export or evidence, of any version. */
     public static boolean beginsLikeOne(InputStream file) throws IOException {
-        return ANY_FIRST_LINE.matcher(peekAtStart(new BufferedInputStream(file))).lookingAt();
+        return ANY_FIRST_LINE
+                .matcher(peekAtStart(new BufferedInputStream(file)))
+                .lookingAt();
     }
 
     private static String peekAtStart(BufferedInputStream in) throws IOException {

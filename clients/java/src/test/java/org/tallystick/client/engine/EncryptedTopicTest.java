@@ -212,10 +212,15 @@ class EncryptedTopicTest {
         exchange.log.loseGovernanceAbove(kept);
         exchange.statePlacements();
         exchange.await(exchange.appOf(0, Courier.NAME).engine.encryption().setReaders(TOPIC, WITHOUT_2));
-        PublisherEngine restarted = exchange.secondProcessOf(owner, ClientOptions.DEFAULT).publisher();
+        PublisherEngine restarted =
+                exchange.secondProcessOf(owner, ClientOptions.DEFAULT).publisher();
 
-        assertThat(exchange.await(restarted.send(text("under the lost key").withSequence(0))).record()).isEqualTo(original.record());
-        assertThat(exchange.failureOf(restarted.send(text("other").withSequence(0))).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
+        assertThat(exchange.await(restarted.send(text("under the lost key").withSequence(0)))
+                        .record())
+                .isEqualTo(original.record());
+        assertThat(exchange.failureOf(restarted.send(text("other").withSequence(0)))
+                        .failure())
+                .isEqualTo(Failure.SEQUENCE_CONFLICT);
     }
 
     @Test

@@ -32,7 +32,7 @@ class TrickledAuditTest {
     private final AtomicLong nanos = new AtomicLong();
     private final Auditor auditor = new Auditor(() -> proofFactory.roster, this::ask, nanos::get);
     private int liarsBatches = 1;
- private int othersBatches = 100;
+    private int othersBatches = 100;
 
     TrickledAuditTest() {
         ChainHead head = proofFactory.genesis(ProofFactory.PARTITION);
@@ -92,7 +92,8 @@ class TrickledAuditTest {
         ToClient answer;
         if (request instanceof ToNode.Fetch fetch) {
             int from = (int) fetch.afterHeight();
-            List<Batch> part = log.subList(from, Math.min(BATCHES, from + (member == LIAR ? liarsBatches : othersBatches)));
+            List<Batch> part =
+                    log.subList(from, Math.min(BATCHES, from + (member == LIAR ? liarsBatches : othersBatches)));
             nanos.addAndGet(member == LIAR ? Duration.ofSeconds(9).toNanos() : 0);
             answer =
                     new ToClient.Fetched(0, ProofFactory.PARTITION, proofFactory.certified(part.toArray(Batch[]::new)));

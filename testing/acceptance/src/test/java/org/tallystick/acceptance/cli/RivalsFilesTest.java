@@ -85,10 +85,12 @@ class RivalsFilesTest {
         Files.copy(vectors.resolve("evidence/fork.evidence"), proofs.resolve("fork.evidence"));
         Path altered = Files.writeString(proofs.resolve(".payments-0-0.receipt"), "tallystick-receipt-1\naltered");
 
-        assertThat(tally("verify", "--roster", roster, "proofs").out()).contains("INVALID  proofs/.payments-0-0.receipt");
+        assertThat(tally("verify", "--roster", roster, "proofs").out())
+                .contains("INVALID  proofs/.payments-0-0.receipt");
 
         Files.delete(altered);
         Files.writeString(Files.createDirectory(proofs.resolve(".git")).resolve("HEAD"), "ref");
-        assertThat(tally("verify", "--roster", roster, "proofs").succeeded().err()).contains("1 hidden file");
+        assertThat(tally("verify", "--roster", roster, "proofs").succeeded().err())
+                .contains("1 hidden file");
     }
 }

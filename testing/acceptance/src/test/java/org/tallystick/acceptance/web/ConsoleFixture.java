@@ -20,7 +20,6 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
-import org.tallystick.client.model.Receipt;
 import org.tallystick.faults.FaultyExchange;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -68,9 +67,19 @@ final class ConsoleFixture implements AutoCloseable {
         publisher
                 .send(OutgoingMessage.ofText("notices", "long ".repeat(100_000)))
                 .join();
-        Files.write(folder.resolve("hostile.receipt"), publisher.send(OutgoingMessage.ofText("notices", HOSTILE)).join().encode());
+        Files.write(
+                folder.resolve("hostile.receipt"),
+                publisher
+                        .send(OutgoingMessage.ofText("notices", HOSTILE))
+                        .join()
+                        .encode());
         byte[] longKey = ("Pay 900" + " ".repeat(4_200)).getBytes(StandardCharsets.UTF_8);
-        Files.write(folder.resolve("long-key.receipt"), publisher.send(OutgoingMessage.ofText("notices", "Pay 100").withKey(longKey)).join().encode());
+        Files.write(
+                folder.resolve("long-key.receipt"),
+                publisher
+                        .send(OutgoingMessage.ofText("notices", "Pay 100").withKey(longKey))
+                        .join()
+                        .encode());
 
         TallyClient actuary = app(INSURER, "actuary");
         var access = new Access(AppSet.of("insurer"), AppSet.of("insurer", "customs/release-desk"));

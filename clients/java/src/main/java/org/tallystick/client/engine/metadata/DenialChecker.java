@@ -1,7 +1,5 @@
 package org.tallystick.client.engine.metadata;
 
-import java.util.function.IntFunction;
-import org.tallystick.ledger.roster.GroupTree;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -22,6 +21,7 @@ import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.GroupTree;
 
 /** "Not allowed" is an easy lie. So a member's refusal only makes the client look in the governance log, which has the proof. */
 public final class DenialChecker {
@@ -40,7 +40,7 @@ public final class DenialChecker {
     private boolean isClosed;
 
     DenialChecker(AppId app, GovernanceReader governance, IntFunction<GovernanceReader> followers, IntConsumer onLost) {
- this.followers = followers;
+        this.followers = followers;
         this.onLost = onLost;
         this.app = app;
         this.governance = governance;
@@ -74,7 +74,8 @@ public final class DenialChecker {
 
     /** Reads that group's copy of the log at least up to the height, since group 0 may be down (P8). The answer is the denial, if there is one, and the catalog, if it could be read. */
     public void checkAt(
-            int group, long height,
+            int group,
+            long height,
             int partition,
             PublisherId publisher,
             BiConsumer<@Nullable ClientException, @Nullable Catalog> answer) {

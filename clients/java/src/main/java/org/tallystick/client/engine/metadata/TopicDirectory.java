@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.metadata;
 
-import org.tallystick.ledger.roster.Names;
 import static org.tallystick.client.engine.time.ClientTimings.RENEWAL_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
@@ -34,6 +33,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Names;
 
 /**
  * Finds topics. Any group can prove that a topic exists, so clients spread their look-ups, and need group 0 only to create topics
@@ -447,8 +447,10 @@ public final class TopicDirectory {
         void start() {
             if (!Names.isValid(name)) {
                 // A node would close the connection over such a question.
-                scheduler.later(() -> fail(new ClientException(Failure.NO_SUCH_TOPIC,
-                        "There is no topic '" + name + "', because a name must be 1 to " + Names.MAX_LENGTH + " letters, digits, '.', '_' or '-'.")));
+                scheduler.later(() -> fail(new ClientException(
+                        Failure.NO_SUCH_TOPIC,
+                        "There is no topic '" + name + "', because a name must be 1 to " + Names.MAX_LENGTH
+                                + " letters, digits, '.', '_' or '-'.")));
             } else if (trusted.roster().groups().size() == 1) {
                 askRoot();
             } else {

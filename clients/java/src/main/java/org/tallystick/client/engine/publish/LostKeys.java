@@ -14,6 +14,7 @@ import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
+
 /** P4: a key whose grant a recovery has lost is named only by the records that it sealed. A proof has only their hashes, so they are fetched. */
 final class LostKeys {
     private LostKeys() {}

@@ -34,8 +34,8 @@ final class PublisherIds implements Sequencer.Ids {
     private final boolean isSessionFixed;
     private final long firstSession;
     private @Nullable PublisherId current;
- private long firstAcknowledgedMillis = Long.MAX_VALUE;
- private boolean hasReachedLastSession;
+    private long firstAcknowledgedMillis = Long.MAX_VALUE;
+    private boolean hasReachedLastSession;
 
     /** A partition's certified time, and the ID that is used there until this client's clock has reached that time. */
     private record Ahead(long timeMillis, PublisherId id) {}
@@ -195,7 +195,8 @@ final class PublisherIds implements Sequencer.Ids {
      * highest session, and the app's next key then goes on in that. */
     @Override
     public long sessionAbove(long logged) {
-        long session = Math.min(SliceHeader.NO_SESSION, logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI));
+        long session =
+                Math.min(SliceHeader.NO_SESSION, logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI));
         hasReachedLastSession |= session == SliceHeader.NO_SESSION;
         return session;
     }

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.publish;
 
-import org.tallystick.client.engine.metadata.KeyWatch;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
@@ -21,6 +20,7 @@ import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.DenialChecker;
+import org.tallystick.client.engine.metadata.KeyWatch;
 import org.tallystick.client.engine.route.HomeAudition;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
@@ -460,10 +460,12 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         };
         Runnable giveUp = () -> {
             if (sequencer.conflictingWith(logged) != null) {
-                sequencer.giveUp(ClientException.outcomeUnknown("Its number is taken, and the keys to compare it with cannot be read"));
+                sequencer.giveUp(ClientException.outcomeUnknown(
+                        "Its number is taken, and the keys to compare it with cannot be read"));
             }
         };
-        watch.confirm(() -> {
+        watch.confirm(
+                () -> {
                     if (watch.keys().mayLackLostKeys() && sequencer.conflictingWith(logged) != null) {
                         LostKeys.recall(from, logged.proof(), watch, compare, giveUp);
                     } else {

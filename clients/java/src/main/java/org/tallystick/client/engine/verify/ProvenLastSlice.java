@@ -89,7 +89,11 @@ public final class ProvenLastSlice implements Inquiry {
             InvalidProofException.check(isOf(header.publisher(), header.partition()), foreign);
             trusted.verifier().verify(slice);
             shown.add(new Shown(
-                    header.nextSequence(), header.session(), slice.firstOffset() + header.count() - 1, slice.batch(), slice.batch().header().timeMillis()));
+                    header.nextSequence(),
+                    header.session(),
+                    slice.firstOffset() + header.count() - 1,
+                    slice.batch(),
+                    slice.batch().header().timeMillis()));
         }
         SequenceProof trimmed = answer instanceof ToClient.Latest latest ? latest.expired() : null;
 
@@ -101,7 +105,8 @@ public final class ProvenLastSlice implements Inquiry {
                     trimmed.entry().nextSequence(),
                     trimmed.entry().session(),
                     -1,
-                    trimmed.trim().batch(), latestTimeOf(trimmed)));
+                    trimmed.trim().batch(),
+                    latestTimeOf(trimmed)));
         }
         return answer instanceof ToClient.Latest;
     }

@@ -141,7 +141,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     private boolean hasOwnedNumbers;
 
     /** Whether the log has shown the session of a process that started after this one. */
- private boolean hasSuccessor;
+    private boolean hasSuccessor;
 
     private long nextSequence;
     private long provenNextSequence;
@@ -419,7 +419,11 @@ public final class Sequencer<M extends OutgoingRecord> {
             return;
         }
         trusted.verifier().verify(logged.proof());
-        learn(header.session(), header.nextSequence(), logged.proof().batch().recovery(), logged.proof().batch().header().timeMillis());
+        learn(
+                header.session(),
+                header.nextSequence(),
+                logged.proof().batch().recovery(),
+                logged.proof().batch().header().timeMillis());
         if (!resends.isEmpty()) {
             resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
         }
@@ -428,8 +432,15 @@ public final class Sequencer<M extends OutgoingRecord> {
             onRuledOut(pipeline.remove(), logged);
             return;
         }
-        if (oldest != null && isInLastSession(oldest) && !oldest.isPinned() && oldest.header.equals(header) && !oldest.isSignedAs(logged.proof())) {
-            fail(pipeline.remove(), ClientException.outcomeUnknown("An earlier process with the same session may have logged the same bytes under its number"));
+        if (oldest != null
+                && isInLastSession(oldest)
+                && !oldest.isPinned()
+                && oldest.header.equals(header)
+                && !oldest.isSignedAs(logged.proof())) {
+            fail(
+                    pipeline.remove(),
+                    ClientException.outcomeUnknown(
+                            "An earlier process with the same session may have logged the same bytes under its number"));
         }
         for (InFlightSlice<M> slice : pipeline) {
             if (slice.header.firstSequence() >= header.firstSequence()) {
@@ -468,7 +479,7 @@ public final class Sequencer<M extends OutgoingRecord> {
                 && last.session() == oldest.header.session()
                 && resends.isEmpty()
                 && !ids.isSessionFixed()
- && !isInLastSession(oldest)
+                && !isInLastSession(oldest)
                 && !trusted.usesAKeyRetiredBy(oldest.cutInEpoch, trimmed.trim().batch());
         boolean isNews = last.nextSequence() > provenNextSequence
                 || last.session() > provenSession
@@ -522,7 +533,7 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** Takes what a verified proof shows of this publisher ID in the partition. */
     private void learn(long loggedSession, long loggedNextSequence, long recovery, long timeMillis) {
- hasSuccessor |= loggedSession > session && ids.isOfASuccessor(loggedSession, timeMillis);
+        hasSuccessor |= loggedSession > session && ids.isOfASuccessor(loggedSession, timeMillis);
         if (loggedNextSequence > provenNextSequence) {
             provenInRecovery = recovery;
             sessionBeforeNext = loggedSession;
@@ -596,7 +607,11 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         trusted.verifier().verify(proof);
         SequenceEntry last = proof.entry();
-        learn(last.session(), last.nextSequence(), proof.trim().batch().recovery(), ProvenLastSlice.latestTimeOf(proof));
+        learn(
+                last.session(),
+                last.nextSequence(),
+                proof.trim().batch().recovery(),
+                ProvenLastSlice.latestTimeOf(proof));
         resends.removeIf(resend -> resend.header.firstSequence() < last.nextSequence() && settleTrimmed(resend, proof));
         for (InFlightSlice<M> oldest; (oldest = pipeline.peek()) != null; acknowledgeInOrder()) {
             SliceHeader own = oldest.header;
@@ -606,7 +621,8 @@ public final class Sequencer<M extends OutgoingRecord> {
             }
             pipeline.remove();
             // An application that chooses the session may have given it to an earlier process too.
-            boolean isSurelyOwn = ((ownsNumbers || !ids.isSessionFixed()) && !isInLastSession(oldest)) || oldest.isPinned();
+            boolean isSurelyOwn =
+                    ((ownsNumbers || !ids.isSessionFixed()) && !isInLastSession(oldest)) || oldest.isPinned();
             if (isPassed && last.session() == own.session() && isSurelyOwn) {
                 // A session signs one live slice for each number, so the one that was logged is this.
                 ownsNumbers = true;

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.publish;
 
-import org.tallystick.ledger.log.SliceHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
@@ -23,6 +22,10 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -102,17 +105,25 @@ class RestartTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void inTheHighestSessionAnotherProcesssMessageDoesNotPassForItsOwn(boolean isTrimmed) {
-        PublisherEngine thief = first.engine.newPublisher(PublisherOptions.DEFAULT.withId(0, 0, SliceHeader.NO_SESSION));
-        exchange.await(thief.send(text("pay")));
+        Records records = Records.of(List.of(new byte[1]));
+        var stolen = new SliceHeader(before.id(), FIRST_ID, SliceHeader.NO_SESSION, 0, 1, records.root());
+        Authorship byAThief = Authorship.sign(
+                        exchange.log.roster.exchange(),
+                        first.identity.credential(),
+                        first.identity.keys().signing(),
+                        List.of(stolen))
+                .get(0);
+        exchange.offer(new Slice(stolen, byAThief, records));
+        exchange.await(before.send(text("pay")));
         PublisherEngine after = second.publisher();
         exchange.await(after.nextSequence(FIRST));
-        exchange.await(thief.send(text("pay")));
+        exchange.await(before.send(text("pay")));
         if (isTrimmed) {
             exchange.trimEverything(FIRST_ID);
         }
 
         assertThat(exchange.failureOf(after.send(text("pay"))).failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
-        assertThat(exchange.await(after.send(text("next"))).sequence()).isEqualTo(2);
+        assertThat(exchange.await(after.send(text("next"))).sequence()).isEqualTo(3);
     }
 
     @Test
