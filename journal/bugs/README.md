@@ -514,3 +514,14 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-3](bug-kb-3.md) | KB-3: a recovery dropped what the cold stores held |
 | [bug-kb-1](bug-kb-1.md) | KB-1: snapshots without their marks gave acknowledged offsets to other messages |
 | [bug-store-208](bug-store-208.md) | STORE-208: a node that gave up cold history fetched nothing back |
+| [bug-store-204](bug-store-204.md) | STORE-204: an odd answer of a store halted the node, or passed for an empty bucket |
+| [bug-store-205](bug-store-205.md) | STORE-205: a hanging store kept a node from stopping |
+| [bug-store-203](bug-store-203.md) | STORE-203: an object that gave errors was never written anew |
+| [bug-store-210](bug-store-210.md) | STORE-210: other users could read a cold folder |
+| [bug-store-209](bug-store-209.md) | STORE-209: a former seal alone was accepted |
+| [bug-store-206](bug-store-206.md) | STORE-206: refilling a lost store filled the disk |
+| [bug-store-211](bug-store-211.md) | STORE-211: a lost bucket was refilled very slowly |
+| [bug-store-202](bug-store-202.md) | STORE-202: finding a new message needed the store |
+| [bug-ops-205](bug-ops-205.md) | OPS-205: the node advised a heap that it refused |
+| [bug-ops-208](bug-ops-208.md) | OPS-208: the doctor found no problem where there was one |
+| [bug-kb-2](bug-kb-2.md) | KB-2: a recovery after changes of keys lost what the stores held |

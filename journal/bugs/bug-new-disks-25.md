@@ -13,3 +13,7 @@ That node then stopped anyway, since it had a file to make. In a test, a process
 A read that cannot open its file is reported as damage, with the true reason beside it, and the node asks for a copy. That loses nothing, and was left.
 
 **Cost.** Such a node reads old history without the hint until its next start.
+
+## The rest
+
+A file that could not be opened for a read was still listed as damage. `FileDisk` now also tries to open the folder. If that fails too, the read fails without any damage being listed. `OutOfDescriptorsTest` shows the first half of that.

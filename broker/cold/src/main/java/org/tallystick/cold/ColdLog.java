@@ -77,6 +77,9 @@ final class ColdLog implements ColdTier {
                 List<SegmentName> listed = bucket.namesFrom(partition, height, limit);
                 remember(partition, listed, known);
                 result = useAny(listed, height, use);
+                if (listed.size() < limit) {
+                    break;
+                }
             }
         }
         return result;
@@ -162,7 +165,8 @@ final class ColdLog implements ColdTier {
         }
         long low = above;
         for (long high = below; high - low > 1; ) {
-            long middle = (low + high) >>> 1;
+            // A refill asks just behind what it has uploaded.
+            long middle = high == below ? below - 1 : (low + high) >>> 1;
             List<SegmentName> next = bucket.namesFrom(partition, middle, 1);
             if (!next.isEmpty() && next.getFirst().lastHeight() < high) {
                 low = next.getFirst().lastHeight();

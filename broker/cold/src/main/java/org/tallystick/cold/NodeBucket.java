@@ -1,6 +1,7 @@
 package org.tallystick.cold;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ final class NodeBucket {
     /** A segment that replaces a bad one ends less than a range beyond it, and so lies among the next so many names. */
     static final int MAX_CANDIDATES = Limits.MAX_RANGE_BATCHES + 16;
 
+    private static final int FAILURES_OF_A_DAMAGED_OBJECT = 4;
     private static final int MAX_POINT_BYTES = 2 * Limits.MAX_FRAME_BYTES;
     private static final ScopedValue<Boolean> MUST_NOT_WAIT = ScopedValue.newInstance();
 
@@ -93,7 +95,7 @@ final class NodeBucket {
         return segment.name();
     }
 
-    /** This and the next throw {@link MalformedException} if the object is missing or cut short. */
+    /** This and the next throw {@link MalformedException} if the object is missing, cut short or unreadable. */
     SegmentDirectory directoryOf(SegmentName name) throws IOException {
         return seal.open(keyOf(name), part(name, 0, name.directoryBytes()), SegmentDirectory::read);
     }
@@ -195,7 +197,14 @@ final class NodeBucket {
     private void store(String key, byte[] bytes) throws IOException {
         var _ = request(() -> {
             if (!isStamped) {
-                objects.put(stampFolder() + seal.fingerprints().getFirst(), new byte[1]);
+                List<String> fingerprints = seal.fingerprints();
+                objects.put(stampFolder() + fingerprints.getFirst(), new byte[1]);
+                // From now on a former seal alone would not open every object.
+                for (String former : fingerprints) {
+                    if (!former.equals(fingerprints.getFirst())) {
+                        objects.delete(stampFolder() + former);
+                    }
+                }
                 isStamped = true;
             }
             objects.put(key, bytes);
@@ -210,9 +219,45 @@ final class NodeBucket {
     }
 
     private Optional<byte[]> get(String key, int from, int length) throws IOException {
-        Optional<byte[]> bytes = request(() -> objects.get(key, from, length));
+        Optional<byte[]> bytes = request(() -> getUnlessDamaged(key, from, length));
         bytes.ifPresent(found -> counters.fetchedBytes.add(found.length));
         return bytes;
+    }
+
+    /**
+     * A store that checks its own data reports rot as an error, just as it does an outage.
+     *
+     * @throws MalformedException if the object keeps failing, while the store serves another after each failure
+     */
+    private Optional<byte[]> getUnlessDamaged(String key, int from, int length) throws IOException {
+        for (int failures = 1; ; failures++) {
+            try {
+                return objects.get(key, from, length);
+            } catch (IOException e) {
+                if (isTimeout(e) || !servesAStamp()) {
+                    throw e;
+                }
+                MalformedException.require(
+                        failures < FAILURES_OF_A_DAMAGED_OBJECT, "it cannot be read: " + e.getMessage());
+            }
+        }
+    }
+
+    /** A slow line fails large reads alone. */
+    private static boolean isTimeout(Throwable failure) {
+        return failure instanceof InterruptedIOException
+                || (failure.getCause() != null && isTimeout(failure.getCause()));
+    }
+
+    private boolean servesAStamp() throws IOException {
+        for (String fingerprint : seal.fingerprints()) {
+            if (objects.get(stampFolder() + fingerprint, 0, 1).isPresent()) {
+                return true;
+            }
+        }
+        // It may be all that is lost.
+        stampAgain();
+        return false;
     }
 
     void probe() throws IOException {

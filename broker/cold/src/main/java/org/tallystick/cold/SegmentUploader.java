@@ -119,11 +119,16 @@ final class SegmentUploader {
             goOnAfter(size.height());
             return;
         }
+        if (first > uploadedHeight + 1) {
+            // What repairs bring into this hole is the releaser's to upload, and must not wait for the log's end.
+            goOnAfter(first - 1);
+        }
         SegmentCutter.Cut cut = parts.cutter().cut(partition, first, Long.MAX_VALUE);
         SegmentDraft draft = cut.draft();
         if (draft != null
                 && waiting == null
                 && !hasResumePoint
+                && cut.lastHeight() >= size.height()
                 && draft.weightBytes() < parts.settings().segmentBytes()) {
             waiting = new Waiting(now.at(draft.firstMillis()), size.totalBytes() - draft.batchBytes());
             return;

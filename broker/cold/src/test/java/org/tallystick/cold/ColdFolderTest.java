@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -303,6 +304,53 @@ class ColdFolderTest extends ColdHistoryContract {
 
         assertThat(node.store.height(PARTITION)).isEqualTo(kept);
         assertThat(node.store.recovered().recovery().enacted()).isEqualTo(bases);
+    }
+
+    @Test
+    void aFormerSealAloneIsRefusedOnceTheNextHasSealed() throws IOException {
+        grow(1, Retention.DEFAULT);
+        byte[] next = new byte[Seal.KEY_BYTES];
+        next[0] = 1;
+        restartOn("data", new Seal(List.of(next, new byte[Seal.KEY_BYTES])));
+        grow(1, Retention.DEFAULT);
+
+        assertThatThrownBy(() -> new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS).probe(log.seat()))
+                .hasMessageContaining("sealed with another key");
+    }
+
+    @Test
+    void noOtherUserCanReachAnObject() throws IOException {
+        Path root = Files.createDirectory(folder.resolve("open"));
+        Path earlier = Files.createDirectory(root.resolve("a"));
+        Files.setPosixFilePermissions(earlier, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+        new FolderObjects(root).put("a/b", new byte[1]);
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(earlier)))
+                .isEqualTo("rwx------");
+    }
+
+    @Test
+    void theRefillOfAnIdlePartitionLeavesTheDiskAsItComesAndTakesFewListings() throws IOException {
+        grow(6, Retention.DEFAULT);
+        goCold();
+        for (String key : List.copyOf(objects.keys)) {
+            objects.delete(key);
+        }
+        restartOn("data", ColdNode.SEAL);
+        node.repairsAtATime = 1;
+        int mostListings = 0;
+
+        for (int step = 0; step < 3; step++) {
+            node.pass(UPLOAD_MILLIS);
+            int before = objects.listings;
+            node.repair();
+            mostListings = Math.max(mostListings, objects.listings - before);
+        }
+
+        assertThat(node.store.damage()).as("the refill is under way").isNotEmpty();
+        assertThat(node.cold().counters().releasedBytes.sum()).isGreaterThan(800_000);
+        assertThat(mostListings).isLessThanOrEqualTo(6);
     }
 
     private void recoverFrom(List<List<JournalRecord>> backup) throws IOException {

@@ -129,6 +129,33 @@ abstract class ColdHistoryContract {
     }
 
     @Test
+    void anObjectThatOnlyGivesErrorsIsWrittenAnew() {
+        grow(3, Retention.DEFAULT);
+        goCold();
+        objects.unreadable.add(objects.segments().get(1));
+
+        IntStream.range(0, 3).forEach(_ -> node.pass(UPLOAD_MILLIS));
+
+        assertThat(node.cold().counters().faults.sum()).isPositive();
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
+    void whatIsOnTheDiskIsFoundWithoutTheStore() {
+        grow(4, Retention.DEFAULT);
+        goCold();
+        log.publish(200, 1000);
+        node.follow();
+        objects.isDown = true;
+
+        for (Batch batch : log.batches.subList(log.batches.size() - 200, log.batches.size())) {
+            assertThat(node.store.heightOfOffset(PARTITION, batch.firstOffset()))
+                    .contains(batch.height());
+            assertThatBothAnswer(history -> history.heightOfTime(PARTITION, batch.timeMillis()));
+        }
+    }
+
+    @Test
     void anEmptyDiskTakesTheLogUpAtItsLastCheckpoint() throws IOException {
         grow(4, new Retention(Retention.UNLIMITED, 1_500_000));
 

@@ -32,6 +32,7 @@ final class ColdNode implements AutoCloseable {
 
     final Store store;
     final List<String> warnings = new ArrayList<>();
+    int repairsAtATime = 100;
     private final PeersLog peer;
     private final List<ColdHistory.Chore> chores = new ArrayList<>();
     private @Nullable ColdHistory cold;
@@ -89,7 +90,7 @@ final class ColdNode implements AutoCloseable {
     }
 
     void repair() {
-        for (int tries = 0; tries < 100 && !store.damage().isEmpty(); tries++) {
+        for (int tries = 0; tries < repairsAtATime && !store.damage().isEmpty(); tries++) {
             Height after = store.damage().getFirst();
             LogStart start = after.height() < peer.store.startHeight(after.partition())
                     ? peer.store.logStart(after.partition()).orElseThrow()

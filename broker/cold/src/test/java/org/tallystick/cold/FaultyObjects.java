@@ -1,8 +1,10 @@
 package org.tallystick.cold;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.SegmentName;
@@ -12,6 +14,11 @@ import org.tallystick.ledger.log.Limits;
 final class FaultyObjects implements ObjectStore {
     boolean isDown;
     boolean spoilsUploads;
+    int listings;
+
+    /** Each fails every read until it is written anew. */
+    final Set<String> unreadable = new HashSet<>();
+
     final TreeSet<String> keys = new TreeSet<>();
     private final ObjectStore real;
 
@@ -37,15 +44,20 @@ final class FaultyObjects implements ObjectStore {
         kept[kept.length / 2] ^= (byte) (spoilsUploads ? 1 : 0);
         reached().put(key, kept);
         keys.add(key);
+        unreadable.remove(key);
     }
 
     @Override
     public Optional<byte[]> get(String key, int from, int length) throws IOException {
+        if (unreadable.contains(key)) {
+            throw new IOException("Input/output error");
+        }
         return reached().get(key, from, length);
     }
 
     @Override
     public List<String> list(String folder, String after, int limit) throws IOException {
+        listings++;
         return reached().list(folder, after, limit);
     }
 

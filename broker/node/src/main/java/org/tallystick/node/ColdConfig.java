@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.cold.objects.FolderObjects;
+import org.tallystick.cold.objects.GuardedObjects;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.objects.S3Objects;
 import org.tallystick.cold.segment.Seal;
@@ -39,7 +40,7 @@ public final class ColdConfig {
     }
 
     public ColdStore open() {
-        return new ColdStore(objects.get(), seal, settings);
+        return new ColdStore(new GuardedObjects(objects.get(), GuardedObjects.DEADLINE), seal, settings);
     }
 
     /** Writes a new secret for "cold.seal". */

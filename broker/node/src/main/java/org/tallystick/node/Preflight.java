@@ -9,10 +9,17 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
+import org.tallystick.config.Folders;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.clients.OpenFiles;
+import org.tallystick.storage.ReadOnlyStore;
+import org.tallystick.storage.device.FolderLock;
+import org.tallystick.storage.device.OverlayDisk;
+import org.tallystick.storage.device.StorageException;
+import org.tallystick.storage.journal.FolderStamp;
 
 /** Checks a configuration against this machine, without touching the node's ports or data. */
 public final class Preflight {
@@ -31,10 +38,7 @@ public final class Preflight {
     public static String check(NodeConfig config) {
         requireOwn("peerListen", config.peerListen());
         requireOwn("clientListen", config.clientListen());
-        requireWritable(config.dataFolder());
-        if (Files.exists(config.markFolder())) {
-            RollbackMark.requireWritable(RollbackMark.fileOf(config));
-        }
+        requireFolders(config);
         requireResources(config);
         Seat seat = config.seat();
         return """
@@ -54,6 +58,43 @@ public final class Preflight {
                         Files.exists(config.dataFolder()) ? "exists" : "will be made");
     }
 
+    /** @throws ConfigException if a start would refuse the data folder or the marks beside it */
+    public static void requireFolders(NodeConfig config) {
+        requireWritable(config.dataFolder());
+        if (Files.exists(config.markFolder())) {
+            RollbackMark.requireWritable(RollbackMark.fileOf(config));
+        }
+        try {
+            if (!Files.exists(config.dataFolder().resolve(FolderStamp.FILE))) {
+                new ReportMark(config).requireKnownTo(JournalRecord.RecoveryStatus.NONE);
+            } else if (!FolderLock.isHeld(config.dataFolder())) {
+                requireOwnContents(config);
+            }
+        } catch (IOException e) {
+            throw new ConfigException("The data folder " + config.dataFolder() + " cannot be read: " + e, e);
+        } catch (StorageException e) {
+            throw new ConfigException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static void requireOwnContents(NodeConfig config) throws IOException {
+        Path scratch = Files.createTempDirectory("tally-check");
+        try {
+            try (var disk = OverlayDisk.open(config.dataFolder(), scratch)) {
+                FolderStamp.read(disk).requireOwner(disk, config.seat());
+            }
+            var reported = new ReportMark(config);
+            if (reported.exists()) {
+                try (var store =
+                        new ReadOnlyStore(config.dataFolder(), config.seat().roster(), scratch, _ -> {})) {
+                    reported.requireKnownTo(store.history().recovered().recovery());
+                }
+            }
+        } finally {
+            Folders.delete(scratch);
+        }
+    }
+
     /** @throws ConfigException if others could make this process run out of heap or of files */
     static void requireResources(NodeConfig config) {
         requireHeap(config, Runtime.getRuntime().maxMemory());
@@ -70,7 +111,8 @@ public final class Preflight {
             throw new ConfigException(
                     "This node has a heap of " + heapBytes / Limits.MIB + " MiB, and under the founding"
                             + " limits lying members could make it run out of that. No data was changed. Give it a machine of 12 GiB,"
-                            + " or TALLY_JAVA_OPTS=-Xmx6g. If a quorum lowers the limits to fit, as docs/guides/sizing.md says,"
+                            + " or TALLY_JAVA_OPTS=-Xmx" + Math.ceilDiv(MIN_HEAP_BYTES, 1L << 30)
+                            + "g. If a quorum lowers the limits to fit, as docs/guides/sizing.md says,"
                             + " set \"heap\": \"any\" in its configuration.");
         }
     }

@@ -118,14 +118,14 @@ final class RealPlatform implements Platform {
         evidence = new EvidenceStore(config.seat(), config.dataFolder(), rosters, worker(Job.MONITORING), meters);
     }
 
-    /** The history is closed first, so that no thread begins another request while the node waits for it to end. */
+    /** The history and its store are closed before the threads, so that none of those waits for an answer. */
     private static ColdWork openCold(
             ColdStore cold, Seat seat, Store store, OpenParts parts, Thread.UncaughtExceptionHandler onFailure) {
-        parts.add(cold, ColdStore::close);
         Worker reads =
                 parts.add(TaskScheduler.forReads("cold-reads", COLD_READ_THREADS, "old history"), TaskScheduler::close);
         Worker upkeep =
                 parts.add(new TaskScheduler("cold-upkeep", ColdHistory.CHORES, onFailure), TaskScheduler::close);
+        parts.add(cold, ColdStore::close);
         var history = new ColdHistory(cold, seat, store, warning -> LOG.warn(LogLimiter.onceAPeriod("cold"), warning));
         LOG.info("Old history goes to the {}.", cold.objects());
         return new ColdWork(parts.add(history, ColdHistory::close), reads, upkeep);

@@ -64,6 +64,10 @@ public final class ReportMark {
         }
     }
 
+    boolean exists() {
+        return files.stream().anyMatch(Files::isRegularFile);
+    }
+
     /** @throws ConfigException if the node has reported from another data folder than the one with this status */
     void requireKnownTo(JournalRecord.RecoveryStatus status) {
         for (Path file : files) {

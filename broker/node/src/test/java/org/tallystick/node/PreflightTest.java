@@ -10,6 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
+import org.tallystick.node.recovery.NodeRecovery;
+import org.tallystick.storage.DataFolder;
 
 /** P9: a node does not start with resources that others could use up. */
 class PreflightTest {
@@ -26,7 +28,9 @@ class PreflightTest {
         Files.writeString(
                 files.rosterFile(), Files.readString(files.rosterFile()).replaceFirst("127.0.0.1", "rival.test"));
         assertThatThrownBy(() -> Preflight.requireHeap(NodeConfig.read(config), SMALL_HEAP_BYTES))
-                .hasMessageContaining("a heap of 1024 MiB");
+                .hasMessageContaining("a heap of 1024 MiB")
+                .hasMessageContaining("-Xmx7g");
+        Preflight.requireHeap(NodeConfig.read(config), 7L << 30);
         Preflight.requireHeap(NodeConfig.read(config), Preflight.MIN_HEAP_BYTES);
 
         Files.writeString(config, waived);
@@ -37,5 +41,25 @@ class PreflightTest {
     void aLimitOnFilesThatOutsidersCouldReachIsRefused() {
         assertThatThrownBy(() -> OpenFiles.requireEnough(1024, 7)).hasMessageContaining("may open 1024 files");
         OpenFiles.requireEnough(4096, 7);
+    }
+
+    @Test
+    void aFolderThatAStartWouldRefuseFailsTheCheck(@TempDir Path folder) throws IOException {
+        ExchangeFolder files = Founding.onLoopback(folder, 4);
+        NodeConfig config = NodeConfig.read(files.configFile(0));
+        DataFolder.open(
+                        config.dataFolder(),
+                        NodeConfig.read(files.configFile(1)).seat(),
+                        _ -> {})
+                .close();
+        assertThatThrownBy(() -> Preflight.check(config)).hasMessageContaining("belongs to member 1");
+
+        Files.move(config.dataFolder(), folder.resolve("foreign"));
+        DataFolder.open(config.dataFolder(), config.seat(), _ -> {}).close();
+        new ReportMark(config).set(1);
+        assertThatThrownBy(() -> Preflight.check(config)).hasMessageContaining("from another data folder");
+
+        new NodeRecovery(config, folder.resolve("recovery"), _ -> {}).report(1);
+        Preflight.requireFolders(config);
     }
 }

@@ -223,13 +223,18 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     /**
-     * Stores a good copy of damaged batches. Returns false if they are not damaged, or cannot be placed yet.
+     * Stores a good copy of damaged batches. Returns false if they are not damaged, cannot be placed yet, or find no room.
      *
      * @param range which the caller has verified
      * @param start the verified trim point that came with it, if any
      */
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        return writeFailure.guard(() -> historyRepair.repair(range, start));
+        return hasRoomForRepairs() && writeFailure.guard(() -> historyRepair.repair(range, start));
+    }
+
+    /** Repairs can bring more than the disk holds, so like batches they leave the reserve alone. */
+    public boolean hasRoomForRepairs() {
+        return freeBytes() - passBytesBeyondReserve() >= options.reserveBytes();
     }
 
     /** For cold history. */

@@ -199,6 +199,19 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThatTrimmingGoesOn();
     }
 
+    /** Only retired keys vouch for the backups, and the stores have what the present ones have certified. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void allIsKeptThoughMostKeysHaveChangedSinceTheBackups(int restored) {
+        rotateKeysOf(NORTH_PORT, SOUTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK);
+        publishAndCool(RETAINED_MESSAGES / 2);
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), sent.size()));
+
+        recoverFromBackups(restored);
+
+        assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
+    }
+
     /** The checkpoint that proves the stored trim point is lost, and so can anchor nothing. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})

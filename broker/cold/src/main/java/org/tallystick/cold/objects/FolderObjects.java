@@ -3,11 +3,13 @@ package org.tallystick.cold.objects;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,9 +19,11 @@ import java.util.stream.Stream;
 public final class FolderObjects implements ObjectStore {
     private static final String DRAFT_SUFFIX = ".draft";
 
-    private final Path root;
-    private final List<Object> draftLocks =
+    /** For the whole process, since a put that hangs can outlast its store. */
+    private static final List<Object> DRAFT_LOCKS =
             Stream.generate(Object::new).limit(64).toList();
+
+    private final Path root;
 
     /** The folder must exist, so that a volume that is not mounted is an error and not an empty store. */
     public FolderObjects(Path root) {
@@ -30,10 +34,10 @@ public final class FolderObjects implements ObjectStore {
     public void put(String key, byte[] bytes) throws IOException {
         Path file = pathOf(key);
         Path folder = Objects.requireNonNull(file.getParent());
-        Files.createDirectories(folder);
+        closeToOthers(Files.createDirectories(folder));
         // One name for the folder, so that crashes leave one draft at most.
         Path draft = folder.resolve(DRAFT_SUFFIX);
-        synchronized (draftLocks.get(Math.floorMod(folder.hashCode(), draftLocks.size()))) {
+        synchronized (DRAFT_LOCKS.get(Math.floorMod(folder.hashCode(), DRAFT_LOCKS.size()))) {
             try (var out = Files.newOutputStream(draft)) {
                 ObjectBytes.write(out, bytes);
             }
@@ -71,6 +75,15 @@ public final class FolderObjects implements ObjectStore {
     @Override
     public void delete(String key) throws IOException {
         Files.deleteIfExists(pathOf(key));
+    }
+
+    /** It holds the messages of private topics. */
+    private static void closeToOthers(Path folder) throws IOException {
+        try {
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        } catch (FileSystemException refused) {
+            // Some network volumes take their modes from the mount alone.
+        }
     }
 
     private Path pathOf(String key) throws IOException {

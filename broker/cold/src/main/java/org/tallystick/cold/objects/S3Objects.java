@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -19,6 +20,8 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -27,7 +30,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 public final class S3Objects implements ObjectStore {
     private static final Duration CONNECTING = Duration.ofSeconds(5);
     private static final Duration SILENCE = Duration.ofSeconds(15);
-    private static final Duration WHOLE_CALL = Duration.ofMinutes(2);
+
+    private static final int PARTIAL_CONTENT = 206;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     public record Settings(URI endpoint, String region, String bucket, String accessKey, String secretKey) {
@@ -73,7 +77,6 @@ public final class S3Objects implements ObjectStore {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(
                         all -> all.defaultProfileFile(ProfileFile.aggregator().build())
-                                .apiCallTimeout(WHOLE_CALL)
                                 .retryStrategy(retries -> retries.maxAttempts(2)))
                 // Some servers refuse the library's own checksums. Every object is read back anyway.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -106,7 +109,11 @@ public final class S3Objects implements ObjectStore {
             try (var in = client.getObject(
                     request -> request.bucket(settings.bucket).key(key).range(range))) {
                 Long stated = in.response().contentLength();
-                if (stated == null || stated < 0 || stated > length) {
+                if (stated == null
+                        || stated < 0
+                        || stated > length
+                        || (in.response().contentRange() == null
+                                && in.response().sdkHttpResponse().statusCode() != PARTIAL_CONTENT)) {
                     in.abort();
                     throw new IOException("The " + settings + " does not serve parts of objects");
                 }
@@ -124,18 +131,28 @@ public final class S3Objects implements ObjectStore {
 
     @Override
     public List<String> list(String folder, String after, int limit) throws IOException {
+        var keys = new ArrayList<String>();
+        var request = ListObjectsV2Request.builder()
+                .bucket(settings.bucket)
+                .prefix(folder)
+                .delimiter("/")
+                .startAfter(after)
+                .maxKeys(limit);
         // A page may be shorter than was asked for, even if more follow.
-        return call(() -> client
-                .listObjectsV2Paginator(request -> request.bucket(settings.bucket)
-                        .prefix(folder)
-                        .delimiter("/")
-                        .startAfter(after)
-                        .maxKeys(limit))
-                .contents()
-                .stream()
-                .map(S3Object::key)
-                .limit(limit)
-                .toList());
+        for (boolean hasMore = true; hasMore && keys.size() < limit; ) {
+            ListObjectsV2Response page = call(() -> client.listObjectsV2(request.build()));
+            // The library reads any other page, such as a proxy's, as a listing in which nothing is set.
+            if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
+                throw new IOException("The " + settings + " has answered with something other than a listing");
+            }
+            page.contents().stream()
+                    .limit(limit - keys.size())
+                    .map(S3Object::key)
+                    .forEach(keys::add);
+            hasMore = page.isTruncated();
+            request.continuationToken(page.nextContinuationToken());
+        }
+        return keys;
     }
 
     @Override

@@ -135,6 +135,8 @@ public final class Scrubber implements RepairFetcher.Damaged {
             observer.onDamageWaiting(waiting);
         }
         damageWaiting = waiting.size();
-        repairs.step(platform.nowMicros() * 1000);
+        if (waiting.isEmpty() || store.hasRoomForRepairs()) {
+            repairs.step(platform.nowMicros() * 1000);
+        }
     }
 }

@@ -14,6 +14,7 @@ import org.tallystick.config.ConfigException;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.ColdConfig;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.Preflight;
 import org.tallystick.node.clients.OpenFiles;
 
 /** Runs every check on one node's machine. It changes nothing, and is safe while the node runs. */
@@ -34,6 +35,16 @@ public final class Doctor {
         Optional<RunningNode> running = RunningNode.find(config);
         var findings = new ArrayList<>(keys(config, configFile));
         running.map(RunningNode::finding).ifPresent(findings::add);
+        try {
+            if (running.isEmpty()) {
+                Preflight.requireFolders(config);
+            }
+        } catch (ConfigException e) {
+            findings.add(Finding.problem(
+                    "start",
+                    String.valueOf(e.getMessage()),
+                    "The node will not start as this user until that is mended."));
+        }
         MemberChecks.Outcome members = MemberChecks.run(config, profile);
         findings.addAll(PortChecks.ofOwn(config, running.isPresent(), members.ownNodeAnswers()));
         findings.addAll(PortChecks.ofPeers(config.seat()));

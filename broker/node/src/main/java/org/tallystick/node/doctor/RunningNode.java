@@ -10,6 +10,7 @@ import java.net.URI;
 import java.util.Optional;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.monitor.HealthSampler;
 
 /** What the configured node says at {@code /ready}. */
 record RunningNode(boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit) {
@@ -46,7 +47,7 @@ record RunningNode(boolean isReady, boolean isHealthy, boolean isHalted, String 
             return Finding.problem(
                     "node", "It is running, but stuck. " + problem, "See its log and its disk, and restart it.");
         }
-        if (isHalted) {
+        if (isHalted || problem.equals(HealthSampler.CUT_OFF_PROBLEM)) {
             return Finding.problem(
                     "node",
                     "It is running, but not ready. " + problem,

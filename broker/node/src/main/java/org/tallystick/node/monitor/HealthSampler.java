@@ -28,6 +28,8 @@ import org.tallystick.node.work.Worker;
  * work, and they get an answer even when that thread is stuck. Thread-safe.
  */
 public final class HealthSampler {
+    public static final String CUT_OFF_PROBLEM = "It cannot reach a quorum.";
+
     /** Far longer than any pause under load, since whoever polls the health may restart the node. */
     static final long STUCK_MICROS = 30_000_000;
 
@@ -192,8 +194,7 @@ public final class HealthSampler {
             return Optional.of("It holds batches that a recovery gave up, and must start again from an empty folder.");
         }
         if (status.standing() != Standing.CURRENT) {
-            return Optional.of(
-                    status.standing() == Standing.CUT_OFF ? "It cannot reach a quorum." : "It is catching up.");
+            return Optional.of(status.standing() == Standing.CUT_OFF ? CUT_OFF_PROBLEM : "It is catching up.");
         }
         Optional<String> halt = whyHalted();
         if (halt.isPresent()) {

@@ -56,6 +56,14 @@ class DoctorTest {
                 .isEqualTo(WARNING);
     }
 
+    @Test
+    void soIsOneWithoutAQuorum() {
+        assertThat(new RunningNode(false, true, false, "It cannot reach a quorum.", 0)
+                        .finding()
+                        .verdict())
+                .isEqualTo(PROBLEM);
+    }
+
     private static Finding clocks(long... aheadMillis) {
         var byMember = new TreeMap<String, Long>();
         for (long ahead : aheadMillis) {

@@ -9,6 +9,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -305,7 +306,15 @@ public final class FileDisk implements Disk {
                 }
             });
         } catch (UncheckedIOException e) {
-            var failure = new FileSystemException(describe(file), null, "cannot open it (" + e.getCause() + ")");
+            try {
+                FileChannel.open(folder, StandardOpenOption.READ).close();
+            } catch (IOException alike) {
+                throw new NoDescriptorException(describe(file), alike);
+            }
+            String reason = "cannot open it (" + e.getCause() + ")";
+            var failure = e.getCause() instanceof NoSuchFileException
+                    ? new NoSuchFileException(describe(file), null, reason)
+                    : new FileSystemException(describe(file), null, reason);
             failure.initCause(e);
             throw failure;
         }

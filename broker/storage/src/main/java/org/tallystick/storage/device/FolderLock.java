@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a second node out of a folder. The operating system lets go of it when the process ends, however it ends. */
-final class FolderLock implements Closeable {
+public final class FolderLock implements Closeable {
     static final String FILE = "lock";
 
     /** Closing any descriptor of a file drops the process's lock on it, so a second attempt must not even open it. */
@@ -59,6 +59,14 @@ final class FolderLock implements Closeable {
             channel.close();
         }
         throw new StorageException("The data folder " + folder + " is in use by a running node. Stop the node first.");
+    }
+
+    public static boolean isHeld(Path folder) throws IOException {
+        try (FileChannel _ = share(folder)) {
+            return false;
+        } catch (StorageException inUse) {
+            return true;
+        }
     }
 
     private static StorageException inUse(Path folder) {

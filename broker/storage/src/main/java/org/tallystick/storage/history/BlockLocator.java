@@ -18,6 +18,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.storage.archive.Archive;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
+import org.tallystick.storage.device.NoDescriptorException;
 import org.tallystick.storage.state.LogBounds;
 import org.tallystick.storage.state.StoreState;
 
@@ -78,6 +79,12 @@ public final class BlockLocator {
                 problem = e;
             }
         }
+        if (problem instanceof NoDescriptorException) {
+            throw new DamagedHistoryException(
+                    "Partition " + partition + ": " + problem.getMessage()
+                            + ". Nothing is damaged. Raise the limit on open files.",
+                    problem);
+        }
         inCold = inCold != null ? inCold : lookInCold(partition, height, use);
         if (inCold.found.isPresent()) {
             knownCold
@@ -108,18 +115,17 @@ public final class BlockLocator {
      * point it takes the peer's LogStart, which comes if we ask from below.
      */
     private long beforeHole(int partition, long start, long height) {
-        ColdTier tier = coldFor(partition);
-        long knownEnd;
-        try {
-            knownEnd = tier == null ? start : tier.lastEndBetween(partition, start, height);
-        } catch (IOException e) {
-            throw unreachable(partition, height, e);
-        }
         long end;
         try {
-            end = archive.lastEndBetween(partition, knownEnd, height);
+            end = archive.lastEndBetween(partition, start, height);
         } catch (IOException e) {
             end = height - 1;
+        }
+        ColdTier tier = coldFor(partition);
+        try {
+            end = tier == null || end == height - 1 ? end : tier.lastEndBetween(partition, end, height);
+        } catch (IOException e) {
+            throw unreachable(partition, height, e);
         }
         return end == start ? Math.max(0, start - 1) : end;
     }

@@ -125,10 +125,16 @@ public final class HeightSearch {
     private long bisect(LogBounds bounds, Predicate<BlockStart> isEarlyEnough) throws BlockLocator.TrimmedException {
         long low = bounds.start().height() + 1;
         long best = low;
+        int partition = bounds.head().partition();
+        // Cold history is asked only once the disk has shown that the match lies before what it holds.
+        boolean keepsToDisk = blocks.coldFor(partition) != null;
         for (long high = bounds.head().height(); low <= high; ) {
+            long middle = (low + high) >>> 1;
+            long onDisk = keepsToDisk ? blocks.nextOnDisk(partition, middle - 1) : middle;
+            keepsToDisk &= onDisk <= high;
             Probed block = blocks.use(
-                    bounds.head().partition(),
-                    (low + high) >>> 1,
+                    partition,
+                    keepsToDisk ? onDisk : middle,
                     found -> new Probed(found.start(), found.firstHeight(), found.lastHeight()));
             if (isEarlyEnough.test(block.start())) {
                 best = Math.max(best, block.firstHeight());

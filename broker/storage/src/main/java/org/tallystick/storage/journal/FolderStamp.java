@@ -78,7 +78,7 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
         return stamp;
     }
 
-    private void requireOwner(Disk disk, Seat seat) {
+    public void requireOwner(Disk disk, Seat seat) {
         if (!exchange.equals(seat.roster().exchange()) || group != seat.groupId() || member != seat.member()) {
             throw new StorageException("""
                     %s says that this data folder belongs to member %d in group %d of exchange %s,

@@ -3,6 +3,7 @@ package org.tallystick.storage.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
@@ -47,11 +48,18 @@ class OutOfDescriptorsTest {
                 // A node has its classes in open jars, so loading one takes no descriptor.
                 Class.forName(ReadAhead.class.getName() + "$C", false, ReadAhead.class.getClassLoader());
 
+                disk.create("other");
+                disk.read("other", 0, ByteBuffer.allocate(1));
                 List<FileChannel> hoard = openAllThatMayBe(folder.resolve("history"));
                 try {
                     disk.willRead(parts);
                 } catch (IllegalStateException passing) {
                     // It is the call after this one that counts.
+                }
+                try {
+                    disk.read("history", 0, ByteBuffer.allocate(1));
+                } catch (NoDescriptorException passing) {
+                    // Any other failure would be taken for damage.
                 }
                 for (FileChannel channel : hoard) {
                     channel.close();

@@ -58,6 +58,6 @@ class NameNotYetKnownTest {
 
         TallyProcess.tally(folder, Map.of("TALLY_JAVA_OPTS", "-Xmx2g"), NODE)
                 .finish()
-                .failedSaying("-Xmx6g");
+                .failedSaying("-Xmx7g");
     }
 }

@@ -1,0 +1,83 @@
+package org.tallystick.cold;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.cold.objects.GuardedObjects;
+import org.tallystick.cold.objects.ObjectStore;
+import org.tallystick.cold.objects.S3Objects;
+
+/** A stand-in for a bucket, on loopback, answers oddly or not at all. */
+class UnrulyStoreTest {
+    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final CountDownLatch asked = new CountDownLatch(1);
+
+    UnrulyStoreTest() throws IOException {
+        server.start();
+    }
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<html><body>Back soon</body></html>",
+                "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Size>1</Size></Contents></ListBucketResult>",
+                "<ListBucketResult><IsTruncated>false</IsTruncated><EncodingType>url</EncodingType><Contents><Key>%zz</Key></Contents></ListBucketResult>"
+            })
+    void anOddAnswerIsAnOutage(String page) {
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, page.length());
+                exchange.getResponseBody().write(page.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        try (ObjectStore store = bucket(GuardedObjects.DEADLINE)) {
+            assertThatThrownBy(() -> store.list("a/", "a/", 10)).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> store.get("a/b", 0, 1000)).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void aCallEndsAtItsDeadline() {
+        server.createContext("/", _ -> {});
+        try (ObjectStore store = bucket(Duration.ofMillis(100))) {
+            assertThatThrownBy(() -> store.put("a/b", new byte[1])).hasMessageContaining("has not answered in time");
+        }
+    }
+
+    @Test
+    void closingEndsTheCallsThatWait() throws InterruptedException {
+        server.createContext("/", _ -> asked.countDown());
+        ObjectStore store = bucket(GuardedObjects.DEADLINE);
+        var call = new FutureTask<>(() -> store.get("a/b", 0, 1));
+        Thread.ofPlatform().start(call);
+        asked.await();
+
+        store.close();
+
+        assertThatThrownBy(call::get).hasMessageContaining("has not answered in time");
+    }
+
+    private ObjectStore bucket(Duration deadline) {
+        URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        return new GuardedObjects(
+                new S3Objects(new S3Objects.Settings(endpoint, "us-east-1", "history", "user", "secret")), deadline);
+    }
+}
