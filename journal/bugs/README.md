@@ -80,6 +80,22 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
 | [a-set-aside-commit-changed-hands](a-set-aside-commit-changed-hands.md) | A retired key's COMMIT could pass for its successor's |
 
+## Positions and groups
+
+| Page | What went wrong |
+|---|---|
+| [bug-spec-1](bug-spec-1.md) | SPEC-1: after a short stall, a consumer held its partitions and never read them |
+| [bug-ops-201](bug-ops-201.md) | OPS-201: after the upgrade from level 1, a Kafka group skipped its backlog |
+| [bug-ops-202](bug-ops-202.md) | OPS-202: the upgrade from level 1 stopped a group whose old key was revoked |
+| [bug-lib-215](bug-lib-215.md) | LIB-215: a group skipped the messages of an added partition |
+| [bug-out-1](bug-out-1.md) | OUT-1: a native reader waited for a committed offset beyond the end |
+| [bug-rev-4](bug-rev-4.md) | REV-4: a group subscriber's late save undid its successor's |
+| [bug-rev-5](bug-rev-5.md) | REV-5: a shared group undid a confirmed reset |
+| [bug-lib-209](bug-lib-209.md) | LIB-209: a lone reader's first save was never fenced |
+| [bug-lib-211](bug-lib-211.md) | LIB-211: a shared group that started at a time hid a gap |
+| [bug-lib-214](bug-lib-214.md) | LIB-214: a running group's positions expired |
+| [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
+
 ## Progress and leaders
 
 | Page | What went wrong |

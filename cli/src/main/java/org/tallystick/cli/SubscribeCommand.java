@@ -261,10 +261,11 @@ final class SubscribeCommand implements Callable<Integer> {
         var positions = new HashMap<>(saved.load().join().byPartition());
         saved.resume(subscriber, topic, start).join();
 
-        // The save fences an earlier reader, and makes the reported positions this key's own, so that they are reported
-        // once.
+        // The save makes the reported positions this key's own, so that they are reported once.
         positions.keySet().retainAll(warnedOf);
-        saved.save(positions).join();
+        if (!positions.isEmpty()) {
+            saved.save(positions).join();
+        }
     }
 
     private void onWarning(PositionWarning warning) {

@@ -1,20 +1,24 @@
 package org.tallystick.client;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.FirstLevelChoice.OfKey;
 import org.tallystick.client.GroupTable.Row;
 import org.tallystick.client.model.Bookmarks;
-import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
@@ -31,7 +35,7 @@ import org.tallystick.ledger.roster.AppId;
 
 /**
  * Reads the positions that were stored at format level 1, from which a {@link PositionStore} starts. They belonged to a pair of keys,
- * so an app may have several for one group. Nothing shows which is right, and only the lowest skips nothing.
+ * so an app may have several for one group. {@link FirstLevelChoice} picks one.
  *
  * <p>No index finds another key's writes. So a client reads its member's registers once, as far as the first app-wide write in each
  * partition. No client of level 1 can have written after that.
@@ -43,39 +47,41 @@ final class FirstLevelPositions {
 
     private record RegisterOfKeys(AppId app, String name) {}
 
-    private record LastValue(byte[] bytes, long timeMillis) {}
+    /** @param firstMillis the time of the register's first write that is still kept */
+    private record LastValue(byte[] bytes, long firstMillis, long timeMillis) {}
 
     /** One group's positions under one pair of keys. */
     private record GroupOfKeys(AppId app, String group) {}
 
     /** @param registers the names of those that have a value under any key */
-    private record Lowest(Map<String, Row> byGroup, Set<String> kafkaGroups, Set<String> registers) {}
+    private record Inherited(Map<String, Row> byGroup, Set<String> kafkaGroups, Set<String> registers) {}
 
     private final TallyClient client;
-    private @Nullable CompletableFuture<Lowest> lowest;
+    private @Nullable CompletableFuture<Inherited> inherited;
 
     FirstLevelPositions(TallyClient client) {
         this.client = client;
     }
 
     CompletableFuture<Optional<GroupTable>> ofReader(String group) {
-        return lowest().thenApply(all -> all.registers.contains(READER_PREFIX + group)
-                ? Optional.of(GroupPositions.tableOfReader(all.byGroup.getOrDefault(group, Row.NONE)))
-                : Optional.empty());
+        return inherited()
+                .thenApply(all -> all.registers.contains(READER_PREFIX + group)
+                        ? Optional.of(GroupPositions.tableOfReader(all.byGroup.getOrDefault(group, Row.NONE)))
+                        : Optional.empty());
     }
 
     CompletableFuture<Optional<GroupTable>> ofKafkaGroups(int index) {
-        return lowest().thenApply(all -> {
+        return inherited().thenApply(all -> {
             var rows = new TreeMap<>(all.byGroup);
             rows.keySet().removeIf(group -> !all.kafkaGroups.contains(group) || GroupTable.indexOf(group) != index);
             return all.registers.contains(TABLE_PREFIX + index) ? Optional.of(new GroupTable(rows)) : Optional.empty();
         });
     }
 
-    private synchronized CompletableFuture<Lowest> lowest() {
-        if (lowest == null || lowest.isCompletedExceptionally()) {
+    private synchronized CompletableFuture<Inherited> inherited() {
+        if (inherited == null || inherited.isCompletedExceptionally()) {
             var values = new ConcurrentHashMap<RegisterOfKeys, LastValue>();
-            lowest = client.topic(Register.topicOf(
+            inherited = client.topic(Register.topicOf(
                             client.roster().memberName(client.app().member())))
                     .thenCompose(topic -> CompletableFuture.allOf(IntStream.range(0, topic.partitionCount())
                             .mapToObj(index -> collect(new TopicPartition(topic.name(), index), values))
@@ -83,9 +89,10 @@ final class FirstLevelPositions {
                     .exceptionallyCompose(error -> Register.isMissing(error)
                             ? CompletableFuture.completedFuture(null)
                             : CompletableFuture.failedFuture(error))
-                    .thenApply(collected -> lowestOf(values));
+                    .thenCompose(collected -> FormerKeys.revokedAmong(otherKeysIn(values.keySet()), client))
+                    .thenApply(revoked -> choose(values, revoked));
         }
-        return lowest;
+        return inherited;
     }
 
     private CompletableFuture<Void> collect(TopicPartition partition, Map<RegisterOfKeys, LastValue> values) {
@@ -151,16 +158,28 @@ final class FirstLevelPositions {
         byte[] value = message.value();
         String name = key == null ? "" : new String(key, StandardCharsets.UTF_8);
         if (name.startsWith(READER_PREFIX) || name.startsWith(TABLE_PREFIX)) {
-            values.put(
+            values.merge(
                     new RegisterOfKeys(writer, name),
-                    new LastValue(value == null ? new byte[0] : value, message.timeMillis()));
+                    new LastValue(value == null ? new byte[0] : value, message.timeMillis(), message.timeMillis()),
+                    (first, last) -> new LastValue(last.bytes, first.firstMillis, last.timeMillis));
         }
     }
 
-    private Lowest lowestOf(Map<RegisterOfKeys, LastValue> values) {
+    private Set<Long> otherKeysIn(Set<RegisterOfKeys> registers) {
+        return registers.stream()
+                .filter(register -> !register.app.equals(client.app()))
+                .map(register -> keyOf(register.app))
+                .collect(Collectors.toSet());
+    }
+
+    private static long keyOf(AppId app) {
+        return RowKey.signerOf(app.keys().signing());
+    }
+
+    private Inherited choose(Map<RegisterOfKeys, LastValue> values, Set<Long> revoked) {
         var committed = new HashMap<GroupOfKeys, Bookmarks>();
         var saved = new HashMap<GroupOfKeys, Bookmarks>();
-        var all = new Lowest(new HashMap<>(), new HashSet<>(), new HashSet<>());
+        var all = new Inherited(new HashMap<>(), new HashSet<>(), new HashSet<>());
         values.forEach((register, value) -> {
             all.registers.add(register.name);
             try {
@@ -181,13 +200,30 @@ final class FirstLevelPositions {
         var groups = new HashSet<>(committed.keySet());
         groups.forEach(one -> all.kafkaGroups.add(one.group));
         groups.addAll(saved.keySet());
+        var rivals = new HashMap<String, List<OfKey>>();
         for (GroupOfKeys one : groups) {
             Bookmarks its = committed
                     .getOrDefault(one, Bookmarks.NONE)
                     .unlessFollowedBy(saved.getOrDefault(one, Bookmarks.NONE));
-            all.byGroup.put(
-                    one.group, lowerOf(all.byGroup.getOrDefault(one.group, Row.NONE), its, one.app, timeMillis));
+            List<LastValue> writes = Stream.of(READER_PREFIX + one.group, TABLE_PREFIX + GroupTable.indexOf(one.group))
+                    .map(name -> values.get(new RegisterOfKeys(one.app, name)))
+                    .filter(Objects::nonNull)
+                    .toList();
+            rivals.computeIfAbsent(one.group, any -> new ArrayList<>())
+                    .add(new OfKey(
+                            keyOf(one.app),
+                            one.app.equals(client.app()),
+                            its,
+                            writes.stream()
+                                    .mapToLong(LastValue::firstMillis)
+                                    .min()
+                                    .orElse(0),
+                            writes.stream()
+                                    .mapToLong(LastValue::timeMillis)
+                                    .max()
+                                    .orElse(0)));
         }
+        rivals.forEach((group, ofKeys) -> all.byGroup.put(group, FirstLevelChoice.among(ofKeys, revoked, timeMillis)));
         return all;
     }
 
@@ -199,26 +235,5 @@ final class FirstLevelPositions {
                     row.skip(Long.BYTES);
                     return Map.entry(group, Bookmarks.decode(row.bytes(Limits.MIB)));
                 }));
-    }
-
-    /** The result counts as one native save, both in the reader's table and in the gateway's. So whichever is written next prevails. */
-    private Row lowerOf(Row known, Bookmarks other, AppId writer, long timeMillis) {
-        var positions = new HashMap<>(known.bookmarks().byPartition());
-        var formerKeys = new HashMap<>(known.formerKeys());
-        boolean isOwn = writer.equals(client.app());
-        other.byPartition().forEach((partition, bookmark) -> {
-            Bookmark rival = positions.get(partition);
-            if (rival == null
-                    || bookmark.nextOffset() < rival.nextOffset()
-                    || (isOwn && bookmark.nextOffset() == rival.nextOffset())) {
-                positions.put(partition, bookmark);
-                formerKeys.compute(
-                        partition,
-                        (any, keys) -> isOwn
-                                ? null
-                                : List.of(RowKey.signerOf(writer.keys().signing())));
-            }
-        });
-        return new Row(timeMillis, new Bookmarks(positions, 1), formerKeys);
     }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -16,7 +17,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
@@ -147,6 +147,7 @@ final class GroupMembership {
             while (!isLeaving || leases.nextSave() != null) {
                 step();
             }
+            why = Objects.requireNonNullElse(failure, why);
             while (beats > 0 && !succeeds(this::withdraw)) {
                 TimeUnit.NANOSECONDS.sleep(pauseNanos(1));
             }
@@ -227,11 +228,7 @@ final class GroupMembership {
     private void beat() throws InterruptedException, ExecutionException {
         Topic found = client.topic(topic).get();
         if (!hasStarts) {
-            // This saves a start for every partition at once, so one that waits for its first holder skips nothing.
-            try (Subscriber probe = client.newSubscriber()) {
-                probe.pauseAll();
-                positions.resume(probe, found, otherwise).get();
-            }
+            positions.begin(found, otherwise).get();
             hasStarts = true;
             // Not on this thread, which the application must not hold up.
             started.completeAsync(() -> null);
@@ -255,7 +252,12 @@ final class GroupMembership {
         register.replace(version, after.encode()).get();
         leases.renew(beganAtNanos, beganAtMillis, after.shareOf(id));
         others = after.entries().size() - 1;
-        takeUp(after.partitionsOf(id).stream().filter(index -> !kept.get(index)).toArray());
+        takeUp(
+                found,
+                after.partitionsOf(id).stream()
+                        .filter(index -> !kept.get(index))
+                        .mapToObj(index -> new TopicPartition(topic, index))
+                        .toList());
         boolean hasItsShare = after.partitionsOf(id).cardinality() == after.shareOf(id);
         isSettled = hasItsShare && unheard.isEmpty();
         if (!hasItsShare) {
@@ -296,36 +298,35 @@ final class GroupMembership {
         return found.without(silent::contains);
     }
 
-    private void takeUp(int[] gained) throws InterruptedException, ExecutionException {
-        if (gained.length == 0) {
-            return;
-        }
-        savePositions(List.of());
-        Map<TopicPartition, Bookmarks.Bookmark> saved = positions.load().get().byPartition();
-        for (int index : gained) {
-            var partition = new TopicPartition(topic, index);
-            Bookmarks.Bookmark bookmark = saved.get(partition);
-            // Only a partition that was added after the group began has none.
-            leases.add(partition, bookmark == null ? Start.beginning() : bookmark.startIn(partition));
+    private void takeUp(Topic found, List<TopicPartition> gained) throws InterruptedException, ExecutionException {
+        if (!gained.isEmpty()) {
+            // The group has begun, so no later start will do where it lacks a position.
+            GroupPositions stored =
+                    positions.takeUp(found, gained, Start.beginning()).get();
+            gained.forEach(partition -> leases.add(partition, stored.startIn(partition)));
         }
     }
 
     private void write(PartitionLeases.Save due) throws InterruptedException, ExecutionException {
-        savePositions(due.positions());
-        leases.onSaved(due);
-    }
-
-    private void savePositions(List<Position> reached) throws InterruptedException, ExecutionException {
         if (others > 0) {
-            // One of them has probably written since, so it reads first.
-            positions.close();
+            positions.expectOtherWrites();
         }
-        positions.save(reached).get();
+        try {
+            positions.save(due.positions()).get();
+            leases.onSaved(due);
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof ClientException moved) || moved.failure() != Failure.FENCED) {
+                throw e;
+            }
+            // No subscriber of the group saves in another's partition, so it was a reset or another kind of reader.
+            failure = moved;
+            isLeaving = true;
+            leases.loseAll(moved);
+        }
     }
 
-    /** The group's starts are saved before it has any. They undo nothing, since they count only where there is no position. */
-    private void requireLeases() {
-        if (hasStarts && !leases.areValid()) {
+    private void requireLeases(Collection<TopicPartition> partitions) {
+        if (!leases.areValidFor(partitions)) {
             throw new ClientException(
                     Failure.UNAVAILABLE, "This subscriber has not been able to renew its partitions.");
         }

@@ -12,10 +12,12 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PositionWarning.Reason;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
@@ -27,6 +29,15 @@ import org.tallystick.ledger.log.Retention;
 public final class GroupPositions {
     /** A native reader's table has one row, and its register's name says whose. */
     private static final String READER = "";
+
+    private static final Bookmark BEGINNING = new Bookmark(0, null, "");
+
+    /**
+     * Where a reader would begin, by the positions that it has read before it writes.
+     *
+     * @param unfounded the positions among those that cannot be gone on from
+     */
+    record Starts(Map<TopicPartition, Bookmark> located, Map<TopicPartition, Bookmark> unfounded) {}
 
     private final String group;
     private final GroupTable committed;
@@ -52,9 +63,43 @@ public final class GroupPositions {
         return bookmarks.plain();
     }
 
+    @Nullable
+    Bookmark in(TopicPartition partition) {
+        return bookmarks.byPartition().get(partition);
+    }
+
+    /** Once a reader has resumed, only a partition that is added later has no position. */
+    Start startIn(TopicPartition partition) {
+        return bookmarks.byPartition().getOrDefault(partition, BEGINNING).startIn(partition);
+    }
+
+    /** The number of the last native save in that partition, or 0 if a commit has followed it. */
+    long saveThatSet(TopicPartition partition) {
+        return bookmarks.savedBy().getOrDefault(partition, 0L);
+    }
+
+    /** Whether the position is an offset that came through the gateway, with nothing to show that the log holds it. */
+    boolean isBareCommit(TopicPartition partition) {
+        Bookmark bookmark = in(partition);
+        return bookmark != null
+                && bookmark.nextOffset() > 0
+                && bookmark.startIn(partition) instanceof Start.Offset
+                && bookmark.equals(committed.get(group).byPartition().get(partition));
+    }
+
+    /** Whether it is the lowest of several that the app's keys had at format level 1. The group may be far beyond it. */
+    public boolean isLowestOfSeveral(TopicPartition partition) {
+        return formerKeysOf(partition).contains(FirstLevelChoice.LOWEST_OF_SEVERAL);
+    }
+
+    /** How many saves its native readers have made. */
+    public long nativeSaves() {
+        return saved.get(READER).nativeSaves();
+    }
+
     /** Whether a native reader has saved since the last commit. */
     public boolean isWithANativeReader() {
-        return saved.get(READER).nativeSaves() > committed.get(group).nativeSaves();
+        return nativeSaves() > committed.get(group).nativeSaves();
     }
 
     /**
@@ -64,10 +109,43 @@ public final class GroupPositions {
      * @param timeMillis a certified time, so that a gateway with a wrong clock drops no group early
      */
     public Optional<GroupTable> afterCommit(Map<TopicPartition, Optional<Bookmark>> changes, long timeMillis) {
+        return committed.with(
+                group, rowOf(new Bookmarks(after(changes), bookmarks.nativeSaves()), changes.keySet(), timeMillis));
+    }
+
+    /**
+     * The native reader's table with which the gateway fences that reader before a commit. It shows the commit already, or a subscriber of
+     * a group would take it for a peer's write, and could save before the commit is stored. It counts as no save, so the commit prevails.
+     */
+    public GroupTable fenceFor(Map<TopicPartition, Optional<Bookmark>> changes) {
+        Map<TopicPartition, Bookmark> after = after(changes);
+        var savedBy = new HashMap<>(bookmarks.savedBy());
+        changes.keySet().forEach(partition -> savedBy.put(partition, bookmarks.nativeSaves()));
+        savedBy.keySet().retainAll(after.keySet());
+        return saved.with(READER, rowOf(new Bookmarks(after, bookmarks.nativeSaves(), savedBy), changes.keySet(), 0))
+                .orElse(saved);
+    }
+
+    private Map<TopicPartition, Bookmark> after(Map<TopicPartition, Optional<Bookmark>> changes) {
         var after = new HashMap<>(bookmarks.byPartition());
         changes.forEach((partition, bookmark) -> after.compute(partition, (any, before) -> bookmark.orElse(null)));
-        return committed.with(
-                group, rowOf(new Bookmarks(after, bookmarks.nativeSaves()), changes.keySet(), timeMillis));
+        return after;
+    }
+
+    /**
+     * The native reader's table with a position in each of these partitions. Empty if it has no room. The starts are judged here, by the
+     * table that the write replaces: another process may have begun the group since they were located, and before the topic grew.
+     */
+    Optional<GroupTable> afterResume(TopicLayout topic, Collection<TopicPartition> partitions, Starts starts) {
+        var first = new HashMap<TopicPartition, Bookmark>();
+        for (TopicPartition partition : withoutPosition(partitions)) {
+            boolean isAdded = isAddedSince(topic, partition.partition());
+            first.put(partition, isAdded ? BEGINNING : starts.located.getOrDefault(partition, BEGINNING));
+        }
+        var replaced = new HashMap<>(starts.unfounded);
+        replaced.entrySet().removeIf(unfounded -> !unfounded.getValue().equals(in(unfounded.getKey())));
+        replaced.replaceAll((partition, unfounded) -> starts.located.getOrDefault(partition, BEGINNING));
+        return afterSave(first, replaced);
     }
 
     /**
@@ -142,8 +220,18 @@ public final class GroupPositions {
                 .mapToLong(table -> switch (reason) {
                     case EXPIRED -> table.lostAtMillis();
                     case REVOKED_KEY -> table.formerWriters().untilMillis();
+                    case NOT_IN_THE_LOG -> 0;
                 })
-                .anyMatch(foundMillis -> foundMillis > nowMillis - Retention.DEFAULT.millis());
+                .anyMatch(foundMillis -> isRecent(foundMillis, nowMillis));
+    }
+
+    /** Unlike a loss in the gateway's table, that is certainly this group's. */
+    boolean hasLostNativeSaves(long nowMillis) {
+        return isRecent(saved.lostAtMillis(), nowMillis);
+    }
+
+    private static boolean isRecent(long foundMillis, long nowMillis) {
+        return foundMillis > nowMillis - Retention.DEFAULT.millis();
     }
 
     /** What is to be told to whoever goes on in these partitions. It asks the members only if other keys have had a hand in them. */

@@ -113,16 +113,28 @@ public final class GroupSubscriber implements AutoCloseable {
         ClientException error = withheldError;
         if (error != null) {
             withheldError = null;
+            error.gap().ifPresent(gap -> noteGiven(gap.topicPartition(), gap.toOffset()));
+            error.unreadable().ifPresent(this::noteGiven);
             throw error;
         }
         List<Message> messages = List.copyOf(withheld);
         withheld.clear();
+        messages.forEach(this::noteGiven);
         return messages;
+    }
+
+    private void noteGiven(Message message) {
+        noteGiven(message.topicPartition(), message.offset() + 1);
+    }
+
+    private void noteGiven(TopicPartition partition, long nextOffset) {
+        membership.leases.onGiven(Objects.requireNonNull(reading.get(partition)), nextOffset);
     }
 
     /**
      * Completes once these positions, or later ones, are certified. The subscribers take turns, so that can take a second or more. There is no need
-     * to wait for it: a partition is given back only once it is saved. It fails with {@link Failure#FENCED} if they have gone to another.
+     * to wait for it: a partition is given back only once it is saved. It fails with {@link Failure#FENCED} if they have gone to another since they were read.
+     * If somebody outside the group has moved one of them, the subscriber also leaves the group, and its polls fail likewise.
      */
     public CompletableFuture<Void> save(Collection<Position> positions) {
         return membership.save(positions);

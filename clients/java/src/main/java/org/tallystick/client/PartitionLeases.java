@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,11 @@ final class PartitionLeases {
 
         /** Whether reading has ended. The partition is given back once its last position is saved. */
         private boolean isEnded;
+
+        // The offsets after the first and the last message that the application was given under it.
+        private long firstGiven = Long.MAX_VALUE;
+        private long lastGiven = -1;
+        private long highestSaved = -1;
 
         Lease(Start start) {
             this.start = start;
@@ -90,6 +96,16 @@ final class PartitionLeases {
         return areValid() && leases.entrySet().containsAll(read.entrySet());
     }
 
+    /** Notes how far the application is about to get under that lease. */
+    synchronized void onGiven(Lease lease, long nextOffset) {
+        lease.firstGiven = Math.min(lease.firstGiven, nextOffset);
+        lease.lastGiven = nextOffset;
+    }
+
+    synchronized boolean areValidFor(Collection<TopicPartition> partitions) {
+        return areValid() && leases.keySet().containsAll(partitions);
+    }
+
     synchronized boolean areJust(Set<TopicPartition> partitions) {
         return leases.keySet().equals(partitions);
     }
@@ -109,17 +125,32 @@ final class PartitionLeases {
                                 .anyMatch(at -> at.topicPartition().equals(partition)));
     }
 
+    /** A position counts only under the lease that it was read under. Another subscriber may have held the partition between two. */
     synchronized CompletableFuture<Void> save(Collection<Position> positions) {
         for (Position position : positions) {
-            if (!leases.containsKey(position.topicPartition())) {
-                return CompletableFuture.failedFuture(new ClientException(
-                        Failure.FENCED,
-                        "This subscriber does not hold " + position.topicPartition()
-                                + " now, so nothing was saved. Whoever does reads those messages again."));
+            Lease lease = leases.get(position.topicPartition());
+            if (lease == null || position.nextOffset() < lease.firstGiven || position.nextOffset() > lease.lastGiven) {
+                return CompletableFuture.failedFuture(
+                        new ClientException(
+                                Failure.FENCED,
+                                "This subscriber has not held " + position.topicPartition() + " ever since it read that"
+                                        + " message, so nothing was saved. Whoever holds it goes on from the last saved position."));
             }
         }
-        positions.forEach(position -> unsaved.put(position.topicPartition(), position));
-        return positions.isEmpty() ? CompletableFuture.completedFuture(null) : whenSaved.copy();
+        for (Position position : positions) {
+            Lease lease = Objects.requireNonNull(leases.get(position.topicPartition()));
+            if (position.nextOffset() > lease.highestSaved) {
+                lease.highestSaved = position.nextOffset();
+                unsaved.put(position.topicPartition(), position);
+            }
+        }
+        if (positions.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (!unsaved.isEmpty()) {
+            return whenSaved.copy();
+        }
+        return saving == null ? CompletableFuture.completedFuture(null) : saving.done.copy();
     }
 
     /** The same one again until it is done. Null if nothing waits. */

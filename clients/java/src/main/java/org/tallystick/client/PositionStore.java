@@ -191,13 +191,10 @@ public final class PositionStore implements AutoCloseable {
                     Failure.UNAVAILABLE,
                     "Another process keeps saving the positions in '" + name + "'. Stop it, then try again.");
         }
-        register.close();
-        return register.latest()
-                .thenCompose(version -> open(version, true))
-                .thenCompose(last -> renew(last, change.apply(last))
-                        .exceptionallyCompose(error -> isOvertaken(error)
-                                ? takeOver(change, attemptsLeft - 1)
-                                : CompletableFuture.failedFuture(error)));
+        return latest().thenCompose(last -> renew(last, change.apply(last), process)
+                .exceptionallyCompose(error -> isOvertaken(error)
+                        ? takeOver(change, attemptsLeft - 1)
+                        : CompletableFuture.failedFuture(error)));
     }
 
     /**
@@ -205,15 +202,28 @@ public final class PositionStore implements AutoCloseable {
      * has written since. After any failure, go on with {@link #takeOver}.
      */
     public CompletableFuture<StoredTable> write(StoredTable last, GroupTable table) {
-        return isDueForRenewal(last) ? renew(last, table) : write(last, last.ownLayers, table);
+        return isDueForRenewal(last) ? renew(last, table, process) : write(last, last.ownLayers, table, process);
     }
 
-    private CompletableFuture<StoredTable> renew(StoredTable last, GroupTable table) {
+    /** Writes the latest table again if that is due, in the name of the process that wrote it. So it takes nothing over. */
+    CompletableFuture<StoredTable> renewForItsWriter() {
+        return latest().thenCompose(last -> isDueForRenewal(last)
+                ? renew(last, last.table(), last.process())
+                : CompletableFuture.completedFuture(last));
+    }
+
+    /** Another process's write has fenced the register's publisher, so it takes a new one. */
+    private CompletableFuture<StoredTable> latest() {
+        register.close();
+        return register.latest().thenCompose(version -> open(version, true));
+    }
+
+    private CompletableFuture<StoredTable> renew(StoredTable last, GroupTable table, long writer) {
         // Nothing waits for this, as the governance log may be in a group that is down.
         client.governance()
                 .readProven(catalog -> catalog.everCreated(register.topic()))
                 .thenAccept(topic -> topic.ifPresent(this::follow));
-        return write(last, TableLayers.NONE, table);
+        return write(last, TableLayers.NONE, table, writer);
     }
 
     /** The shortest retention counts, since a client keeps a topic as it first found it. */
@@ -221,8 +231,8 @@ public final class PositionStore implements AutoCloseable {
         renewalMillis = Math.min(renewalMillis, registers.retention().millis() / RENEWALS_PER_RETENTION);
     }
 
-    private CompletableFuture<StoredTable> write(StoredTable last, TableLayers below, GroupTable table) {
-        TableLayers.NextLayer next = below.next(table, process);
+    private CompletableFuture<StoredTable> write(StoredTable last, TableLayers below, GroupTable table, long writer) {
+        TableLayers.NextLayer next = below.next(table, writer);
         long startMillis = System.currentTimeMillis();
         return register.replace(last.version, next.value)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(isOvertaken(error) ? fenced() : error))
@@ -230,10 +240,10 @@ public final class PositionStore implements AutoCloseable {
                     TableLayers layers = next.writtenAs(version);
                     // By this process's own clock, so that it renews on time however wrong that is.
                     long baseMillis = layers.isOneLayer() ? startMillis : last.found.baseMillis();
-                    var written = new StoredTable(version, new Found(table, process, baseMillis), layers);
+                    var written = new StoredTable(version, new Found(table, writer, baseMillis), layers);
                     return layers.isSound(renewalMillis)
                             ? CompletableFuture.completedFuture(written)
-                            : write(written, TableLayers.NONE, table);
+                            : write(written, TableLayers.NONE, table, writer);
                 });
     }
 
@@ -241,7 +251,7 @@ public final class PositionStore implements AutoCloseable {
         return new ClientException(
                 Failure.FENCED,
                 "Another process has taken over the positions in '" + name
-                        + "', so nothing was saved. Let one reader at a time" + " use a group's name.");
+                        + "', or the Kafka consumer group has committed since. So nothing was saved. Let one reader at a time use a group's name.");
     }
 
     static boolean isOvertaken(Throwable error) {

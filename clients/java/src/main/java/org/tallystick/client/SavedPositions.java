@@ -5,17 +5,17 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.GroupPositions.Starts;
 import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
@@ -28,257 +28,180 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicLayout;
-import org.tallystick.ledger.log.Retention;
 
 /**
  * Where a named reader of this app goes on, kept in the exchange. The positions belong to the member's and the app's names, and the
- * app's Kafka consumer group of that name has the same ones. One process at a time should save them. Thread-safe.
+ * app's Kafka consumer group of that name has the same ones. The process that has resumed last may save them. Thread-safe.
  *
  * <p>From {@link #resume} or a save until it is closed, it keeps them from expiring.
  */
 public final class SavedPositions implements AutoCloseable {
     private static final Executor AFTER_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
+    /** For a reader that takes turns at the positions with the others of its group. */
+    interface Sharing {
+        /** Runs once the write that a save would replace is known. If it throws, nothing is written. */
+        void requireLeases(Collection<TopicPartition> partitions);
+    }
+
     private final TallyClient client;
     private final String group;
-    private final Consumer<PositionWarning> onWarning;
-    private final Runnable beforeWriting;
+    private final StartFinder startFinder;
+    private final @Nullable Sharing sharing;
     private final PositionStore own;
     private final PositionStore commits;
 
-    private final Map<TopicPartition, Bookmark> unsaved = new HashMap<>();
-    /** They count only where nothing has been saved, because a handler may have saved a later position meanwhile. */
-    private final Map<TopicPartition, Bookmark> unsavedStarts = new HashMap<>();
+    /** Only the write whose turn it is uses it. */
+    private final SaveFence fence = new SaveFence();
 
+    private final Map<TopicPartition, Bookmark> unsaved = new HashMap<>();
     private final List<CompletableFuture<Void>> awaitingNext = new ArrayList<>();
-    /** Null before the first save, and after one that failed. The next save then takes the positions over. */
+    private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
+
+    /** Its last save, if the next may build on that without reading. */
     private @Nullable StoredTable held;
 
-    /** The write that expires first, of those that hold the positions. Null while they are not in use. */
-    private @Nullable StoredTable oldest;
+    /** The last write that it knows of. Null while the positions are not in use. */
+    private @Nullable StoredTable latest;
 
-    /** Who had saved last when reading resumed. A renewal takes the positions over from nobody else. */
-    private long processAtResume;
+    /** Whether a lone reader has taken the positions over, and has not been told since that another process has. */
+    private volatile boolean isSoleWriter;
 
-    /** What a renewal has met with. The next save fails with it, as it would have without the renewal. */
-    private @Nullable Throwable unreportedFence;
-
-    /** By topic, what the Kafka consumer group had committed when reading resumed, until the next save takes the positions over. */
-    private final Map<String, Bookmarks> committedAtResume = new HashMap<>();
-
-    private boolean isSaving;
     private boolean hasTimer;
     private boolean isClosed;
 
-    /** What the gateway and the reader have stored. */
-    private record BothTables(StoredTable committed, StoredTable saved) {
-        GroupPositions of(String group) {
-            return new GroupPositions(group, committed.table(), saved.table());
-        }
-    }
-
-    /** @param beforeWriting runs once the write to be replaced is known. If it throws, nothing is written */
-    SavedPositions(TallyClient client, String group, Consumer<PositionWarning> onWarning, Runnable beforeWriting) {
-        this.beforeWriting = beforeWriting;
+    /** @param sharing null for a lone reader */
+    SavedPositions(TallyClient client, String group, Consumer<PositionWarning> onWarning, @Nullable Sharing sharing) {
         this.client = client;
         this.group = group;
-        this.onWarning = onWarning;
+        this.startFinder = new StartFinder(client, onWarning);
+        this.sharing = sharing;
         this.own = PositionStore.ofReader(client, group);
         this.commits = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(group));
     }
 
     public CompletableFuture<Bookmarks> load() {
-        return readBoth().thenApply(tables -> tables.of(group).bookmarks());
+        return read().thenApply(GroupPositions::bookmarks);
     }
 
-    private CompletableFuture<BothTables> readBoth() {
-        return commits.read().thenCombine(own.read(), BothTables::new);
+    private CompletableFuture<GroupPositions> read() {
+        return commits.read().thenCombine(own.read(), (committed, saved) -> positionsIn(committed.table(), saved));
     }
 
-    private synchronized void noteResumed(TopicLayout topic, BothTables tables) {
-        isClosed = false;
-        unreportedFence = null;
-        if (held == null && !isSaving) {
-            committedAtResume.put(topic.name(), tables.committed.table().get(group));
-            processAtResume = tables.saved.process();
-            keepFromExpiring(tables.of(group).isWithANativeReader() ? tables.saved : tables.committed);
-        }
-    }
-
-    /** A gateway fences only a reader that has saved. One that has merely resumed would undo the commit with its first save. */
-    private synchronized void requireNoCommitSinceResume(GroupTable committed) {
-        boolean isUnchanged = committedAtResume.values().stream().allMatch(committed.get(group)::equals);
-        committedAtResume.clear();
-        if (!isUnchanged && committed.hasRowOf(group)) {
-            throw new ClientException(
-                    Failure.FENCED,
-                    "The Kafka consumer group '" + group + "' has committed since this reader resumed, so nothing was"
-                            + " saved. Resume again to go on from that commit.");
-        }
+    private GroupPositions positionsIn(GroupTable committed, StoredTable saved) {
+        return new GroupPositions(group, committed, saved.table());
     }
 
     /**
-     * Reads every partition of a topic from where it was saved, or else from {@code otherwise}, and saves that start. If it did not,
-     * a partition that stays quiet would start at a later end next time, and skip what came between. For that reason too, a partition that
-     * is added after the reader's first start is read from its beginning.
+     * Takes the positions over from any earlier process, and reads every partition of a topic from where it was saved, or else from {@code
+     * otherwise}. It saves that start. If it did not, a partition that stays quiet would start at a later end next time, and skip what came
+     * between. For that reason too, a partition that is added after the reader's first start is read from its beginning.
      *
-     * <p>It fails with {@link Failure#POSITION_EXPIRED} if this reader's positions have expired, and {@code otherwise} is the end or the
-     * latest checkpoint. Any other start is then taken, with a {@link PositionWarning}.
+     * <p>It fails with {@link Failure#POSITION_EXPIRED} if this reader's positions have expired or are not in the log, and {@code otherwise}
+     * is the end or the latest checkpoint. Any other start is then taken, with a {@link PositionWarning}.
      */
     public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
-        return readBoth()
-                .thenCompose(tables ->
-                        client.confirmLayout(topic).thenCompose(whole -> resume(subscriber, whole, otherwise, tables)));
-    }
-
-    private CompletableFuture<Void> resume(
-            Subscriber subscriber, TopicLayout topic, Start otherwise, BothTables tables) {
-        List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
-                .mapToObj(index -> new TopicPartition(topic.name(), index))
-                .toList();
-        GroupPositions positions = tables.of(group);
-        Map<TopicPartition, Bookmark> saved = positions.bookmarks().byPartition();
-        List<TopicPartition> fresh = positions.withoutPosition(partitions).stream()
-                .filter(partition -> !positions.isAddedSince(topic, partition.partition()))
-                .toList();
-        requireNoSkip(tables.saved.table(), fresh, otherwise);
-        Set<TopicPartition> unbegun = Set.copyOf(fresh);
-        Function<TopicPartition, Start> startOf = partition -> {
-            Bookmark bookmark = saved.get(partition);
-            return bookmark != null
-                    ? bookmark.startIn(partition)
-                    : unbegun.contains(partition) ? otherwise : Start.beginning();
-        };
-        return positions
-                .warningsAbout(partitions, client)
-                .thenCompose(warnings -> {
-                    warnings.forEach(onWarning);
-                    noteResumed(topic, tables);
-                    return forAll(partitions, partition -> subscriber.seek(partition, startOf.apply(partition)));
-                })
-                .thenCompose(sought -> subscriber.follow(topic, startOf))
-                .thenCompose(following -> saveStarts(subscriber, unbegun, otherwise))
-                // A short job may end before the timer first runs.
-                .thenCompose(started -> renewIfDue());
-    }
-
-    /** The loss counts for as long as positions last, so that it is also met with in the reader's other topics. */
-    private static void requireNoSkip(GroupTable saved, List<TopicPartition> fresh, Start otherwise) {
-        boolean isLost = saved.lostAtMillis() > System.currentTimeMillis() - Retention.DEFAULT.millis();
-        if (isLost
-                && !fresh.isEmpty()
-                && (otherwise == Start.Landmark.END || otherwise == Start.Landmark.LATEST_CHECKPOINT)) {
-            throw new ClientException(
-                    Failure.POSITION_EXPIRED,
-                    new PositionWarning(PositionWarning.Reason.EXPIRED, fresh)
-                            + " So nothing was read. Start at the earliest"
-                            + " message or at a time: for `tally subscribe`, with --from-beginning or --since.");
-        }
-    }
-
-    private synchronized void keepFromExpiring(StoredTable stored) {
-        oldest = isClosed ? null : stored;
-        if (!hasTimer) {
-            hasTimer = true;
-            AFTER_A_SECOND.execute(this::onTimer);
-        }
-    }
-
-    private void onTimer() {
-        synchronized (this) {
-            hasTimer = oldest != null && !client.isClosing();
-            if (!hasTimer) {
-                return;
-            }
-        }
-        renewIfDue().thenRun(() -> AFTER_A_SECOND.execute(this::onTimer));
-    }
-
-    /** Never fails. Unless it is fenced, the timer tries again. */
-    private CompletableFuture<Void> renewIfDue() {
-        synchronized (this) {
-            if (isSaving || oldest == null || !(own.isDueForRenewal(oldest) || commits.isDueForRenewal(oldest))) {
-                return CompletableFuture.completedFuture(null);
-            }
-            isSaving = true;
-        }
-        return write(Map.of(), Map.of(), true).handle((written, error) -> {
-            if (error != null && PositionStore.isOvertaken(error)) {
-                synchronized (this) {
-                    unreportedFence = error;
-                }
-            }
-            saveNext();
-            return null;
+        reopen();
+        return client.confirmLayout(topic).thenCompose(whole -> {
+            List<TopicPartition> partitions = partitionsOf(whole);
+            return takeUp(whole, partitions, otherwise)
+                    .thenCompose(stored -> StartFinder.forAll(
+                                    partitions, partition -> subscriber.seek(partition, stored.startIn(partition)))
+                            .thenCompose(sought -> subscriber.follow(whole, stored::startIn)));
         });
     }
 
-    private CompletableFuture<Void> saveStarts(Subscriber subscriber, Set<TopicPartition> partitions, Start start) {
-        if (partitions.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        var bookmarks = new ConcurrentHashMap<TopicPartition, Bookmark>();
-        if (start instanceof Start.Offset offset) {
-            partitions.forEach(partition -> bookmarks.put(partition, new Bookmark(offset.offset(), null, "")));
-            return save(bookmarks, unsavedStarts);
-        }
-        if (start instanceof Start.Time time) {
-            // A time of 0 would be saved as a bare offset, which a loss can leave behind new messages.
-            long timeMillis = Math.max(1, time.timeMillis());
-            return forAll(
-                            partitions,
-                            partition -> client.offsetAt(partition, timeMillis)
-                                    .thenAccept(
-                                            offset -> bookmarks.put(partition, Bookmark.atTime(timeMillis, offset))))
-                    .thenCompose(found -> save(bookmarks, unsavedStarts));
-        }
-        return subscriber
-                .starts()
-                .thenCompose(starts -> save(
-                        bookmarksAt(starts.stream()
-                                .filter(at -> partitions.contains(at.topicPartition()))
-                                .toList()),
-                        unsavedStarts));
+    private synchronized void reopen() {
+        isClosed = false;
     }
 
-    private static CompletableFuture<Void> forAll(
-            Collection<TopicPartition> partitions, Function<TopicPartition, CompletableFuture<Void>> step) {
-        return CompletableFuture.allOf(partitions.stream().map(step).toArray(CompletableFuture<?>[]::new));
+    private static List<TopicPartition> partitionsOf(TopicLayout topic) {
+        return IntStream.range(0, topic.partitionCount())
+                .mapToObj(index -> new TopicPartition(topic.name(), index))
+                .toList();
+    }
+
+    /** Sees to it that every partition has a position, so that one which waits for its first holder skips nothing. */
+    CompletableFuture<?> begin(Topic topic, Start otherwise) {
+        return client.confirmLayout(topic)
+                .thenCompose(whole -> read().thenCompose(found -> {
+                    List<TopicPartition> partitions = partitionsOf(whole);
+                    return startFinder
+                            .prepare(found, whole, partitions, otherwise)
+                            .thenCompose(starts -> starts.located().isEmpty()
+                                    ? CompletableFuture.completedFuture(found)
+                                    : inTurn(() -> writeStarts(whole, partitions, starts)));
+                }));
     }
 
     /**
-     * Completes once they, or later ones, are certified. Other partitions keep theirs. If a save fails, so do those that have piled
-     * up behind it. The next one takes the positions back from any other process, and keeps what that has saved.
+     * The one way to go on in partitions. The positions that it returns are those of its own write, so a former reader's save either
+     * is among them or finds that it has been overtaken.
      */
-    public CompletableFuture<Void> save(Collection<Position> positions) {
-        return save(bookmarksAt(positions));
+    CompletableFuture<GroupPositions> takeUp(TopicLayout topic, List<TopicPartition> partitions, Start otherwise) {
+        return read().thenCompose(found -> startFinder.prepare(found, topic, partitions, otherwise))
+                .thenCompose(starts -> inTurn(() -> writeStarts(topic, partitions, starts)))
+                .thenCompose(stored -> startFinder.report(stored, partitions).thenApply(told -> stored));
     }
 
-    private static Map<TopicPartition, Bookmark> bookmarksAt(Collection<Position> positions) {
+    private CompletableFuture<GroupPositions> writeStarts(
+            TopicLayout topic, List<TopicPartition> partitions, Starts starts) {
+        // A commit may cross this write, so the next save reads both tables again.
+        takeHeld();
+        return commits.readPositions()
+                .thenCompose(committed -> own.takeOver(saved -> positionsIn(committed, saved)
+                                .afterResume(topic, partitions, starts)
+                                .orElseThrow(SavedPositions::tooLarge))
+                        .thenApply(written -> {
+                            GroupPositions stored = positionsIn(committed, written);
+                            fence.onResumed(partitions, stored);
+                            onTakenOver(written);
+                            return stored;
+                        }));
+    }
+
+    private static ClientException tooLarge() {
+        return new ClientException(
+                Failure.TOO_LARGE, "A reader's positions and their notes may take 1 MiB. Nothing was saved.");
+    }
+
+    private <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> write) {
+        var ended = new CompletableFuture<Void>();
+        CompletableFuture<Void> before;
+        synchronized (this) {
+            before = lastTurn;
+            lastTurn = ended;
+        }
+        return before.thenCompose(free -> write.get()).whenComplete((result, error) -> ended.complete(null));
+    }
+
+    /**
+     * Completes once they, or later ones, are certified. Other partitions keep theirs. If a save fails, so do those that have piled up
+     * behind it.
+     *
+     * <p>It fails with {@link Failure#FENCED} if another process has taken the positions over. The next save takes them back, and keeps
+     * what that process has saved. But where that has moved a position from which this reader had resumed, saves fail until it resumes again.
+     */
+    public CompletableFuture<Void> save(Collection<Position> positions) {
         var bookmarks = new HashMap<TopicPartition, Bookmark>();
         positions.forEach(at -> bookmarks.put(at.topicPartition(), Bookmark.at(at, "")));
-        return bookmarks;
+        return save(bookmarks);
     }
 
     /** @throws IllegalArgumentException if one of them could not be loaded or resumed from. Then none is saved */
     public CompletableFuture<Void> save(Map<TopicPartition, Bookmark> bookmarks) {
-        return save(bookmarks, unsaved);
-    }
-
-    private CompletableFuture<Void> save(Map<TopicPartition, Bookmark> bookmarks, Map<TopicPartition, Bookmark> pile) {
         Map<TopicPartition, Bookmark> newer = Map.copyOf(bookmarks);
         requireReadable(newer);
         var saved = new CompletableFuture<Void>();
         synchronized (this) {
-            isClosed = false;
-            pile.putAll(newer);
+            reopen();
+            unsaved.putAll(newer);
             awaitingNext.add(saved);
-            if (isSaving) {
+            if (awaitingNext.size() > 1) {
                 return saved;
             }
-            isSaving = true;
         }
-        saveNext();
+        inTurn(this::savePiledUp);
         return saved;
     }
 
@@ -293,90 +216,145 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     /** One write for all the saves that have piled up, however many they are. */
-    private void saveNext() {
+    private CompletableFuture<Void> savePiledUp() {
         Map<TopicPartition, Bookmark> newer;
-        Map<TopicPartition, Bookmark> starts;
         List<CompletableFuture<Void>> waiting;
-        Throwable fence;
         synchronized (this) {
             newer = Map.copyOf(unsaved);
-            starts = Map.copyOf(unsavedStarts);
             waiting = takePiledUp();
-            isSaving = !waiting.isEmpty();
-            if (waiting.isEmpty()) {
+        }
+        if (waiting.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.completedFuture(newer).thenCompose(this::write).whenComplete((written, error) -> {
+            if (error == null) {
+                waiting.forEach(saved -> saved.complete(null));
                 return;
             }
-            fence = unreportedFence;
-            unreportedFence = null;
-        }
-        (fence == null ? write(starts, newer, false) : CompletableFuture.failedFuture(fence))
-                .whenComplete((written, error) -> {
-                    if (error == null) {
-                        waiting.forEach(saved -> saved.complete(null));
-                    } else {
-                        // Saving what has piled up would take the positions back before the caller has heard of the
-                        // other process.
-                        List<CompletableFuture<Void>> piledUp = takePiledUp();
-                        waiting.forEach(saved -> saved.completeExceptionally(error));
-                        piledUp.forEach(saved -> saved.completeExceptionally(error));
-                    }
-                    saveNext();
-                });
-    }
-
-    private CompletableFuture<StoredTable> write(
-            Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer, boolean isRenewal) {
-        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> {
-            beforeWriting.run();
-            return new GroupPositions(group, committed, saved.table())
-                    .afterSave(starts, newer)
-                    .orElseThrow(() -> new ClientException(
-                            Failure.TOO_LARGE,
-                            "A reader's positions and their notes may take 1 MiB. Nothing was saved."));
-        };
-
-        Optional<StoredTable> before;
-        synchronized (this) {
-            before = Optional.ofNullable(held);
-        }
-        return CompletableFuture.completedFuture(before)
-                .thenCompose(known -> known.map(last -> own.write(last, change.apply(GroupTable.EMPTY, last)))
-                        .orElseGet(() -> takeOver(change, isRenewal)))
-                .whenComplete(this::onWritten);
-    }
-
-    private CompletableFuture<StoredTable> takeOver(
-            BiFunction<GroupTable, StoredTable, GroupTable> change, boolean isRenewal) {
-        return commits.readPositions().thenCompose(committed -> {
-            requireNoCommitSinceResume(committed);
-            return own.takeOver(saved -> {
-                if (isRenewal && !isKnown(saved.process())) {
-                    throw own.fenced();
-                }
-                return change.apply(committed, saved);
-            });
+            if (PositionStore.isOvertaken(error)) {
+                isSoleWriter = false;
+            }
+            // Saving what has piled up would take the positions back before the caller has heard of the other process.
+            List<CompletableFuture<Void>> piledUp = takePiledUp();
+            waiting.forEach(saved -> saved.completeExceptionally(error));
+            piledUp.forEach(saved -> saved.completeExceptionally(error));
         });
-    }
-
-    private synchronized boolean isKnown(long process) {
-        return process == own.process || process == processAtResume;
-    }
-
-    private synchronized void onWritten(@Nullable StoredTable written, @Nullable Throwable error) {
-        held = isClosed ? null : written;
-        if (written != null) {
-            keepFromExpiring(written);
-        } else if (error != null && PositionStore.isOvertaken(error)) {
-            oldest = null;
-        }
     }
 
     private synchronized List<CompletableFuture<Void>> takePiledUp() {
         var piledUp = List.copyOf(awaitingNext);
         awaitingNext.clear();
         unsaved.clear();
-        unsavedStarts.clear();
         return piledUp;
+    }
+
+    private CompletableFuture<Void> write(Map<TopicPartition, Bookmark> newer) {
+        boolean wasSoleWriter = isSoleWriter;
+        BiFunction<GroupTable, StoredTable, GroupTable> change =
+                (committed, saved) -> afterSave(committed, saved, newer, wasSoleWriter);
+        return onTopOfHeld(last -> change.apply(GroupTable.EMPTY, last), () -> readAndWrite(change))
+                .thenAccept(written -> {
+                    fence.onSaved(newer, positionsIn(GroupTable.EMPTY, written));
+                    onTakenOver(written);
+                });
+    }
+
+    private CompletableFuture<StoredTable> readAndWrite(BiFunction<GroupTable, StoredTable, GroupTable> change) {
+        // The gateway fences only a reader that has saved since the last commit. Any other write may cross a commit.
+        var mayCrossACommit = new AtomicBoolean();
+        return commits.readPositions()
+                .thenCompose(committed -> own.takeOver(saved -> {
+                    mayCrossACommit.set(!positionsIn(committed, saved).isWithANativeReader());
+                    return change.apply(committed, saved);
+                }))
+                .thenApply(written -> mayCrossACommit.get() ? written : hold(written));
+    }
+
+    /** Writes without reading, unless it holds no write of its own or another has followed that. */
+    private CompletableFuture<StoredTable> onTopOfHeld(
+            Function<StoredTable, GroupTable> change, Supplier<CompletableFuture<StoredTable>> otherwise) {
+        StoredTable last = takeHeld();
+        return last == null
+                ? otherwise.get()
+                : own.write(last, change.apply(last))
+                        .thenApply(this::hold)
+                        .exceptionallyCompose(error -> PositionStore.isOvertaken(error)
+                                ? otherwise.get()
+                                : CompletableFuture.failedFuture(error));
+    }
+
+    private GroupTable afterSave(
+            GroupTable committed, StoredTable saved, Map<TopicPartition, Bookmark> newer, boolean wasSoleWriter) {
+        if (sharing != null) {
+            sharing.requireLeases(newer.keySet());
+        }
+        GroupPositions before = positionsIn(committed, saved);
+        fence.movedAmong(newer.keySet(), before).ifPresent(partition -> {
+            throw moved(partition);
+        });
+        if (wasSoleWriter && saved.process() != own.process) {
+            throw own.fenced();
+        }
+        GroupTable after = before.afterSave(Map.of(), newer).orElseThrow(SavedPositions::tooLarge);
+        fence.onWriting(newer);
+        return after;
+    }
+
+    private ClientException moved(TopicPartition partition) {
+        return new ClientException(
+                Failure.FENCED,
+                "Another process has taken over the position of '" + group + "' in " + partition
+                        + ", or the Kafka consumer group of that name has committed since this reader resumed. So nothing"
+                        + " was saved. Let one kind of reader use the name, and start this one again to go on from there.");
+    }
+
+    /** Has the next save read before it writes, which is quicker if another process has probably written. */
+    void expectOtherWrites() {
+        takeHeld();
+    }
+
+    private synchronized @Nullable StoredTable takeHeld() {
+        StoredTable last = held;
+        held = null;
+        return last;
+    }
+
+    private synchronized StoredTable hold(StoredTable written) {
+        held = isClosed ? null : written;
+        return written;
+    }
+
+    private synchronized void onTakenOver(StoredTable written) {
+        isSoleWriter = sharing == null && !isClosed;
+        keepFromExpiring(written);
+    }
+
+    private synchronized void keepFromExpiring(StoredTable stored) {
+        latest = isClosed ? null : stored;
+        if (!hasTimer) {
+            hasTimer = true;
+            AFTER_A_SECOND.execute(this::onTimer);
+        }
+    }
+
+    private void onTimer() {
+        synchronized (this) {
+            hasTimer = latest != null && !client.isClosing();
+            if (!hasTimer) {
+                return;
+            }
+        }
+        inTurn(this::renewIfDue).whenComplete((renewed, error) -> AFTER_A_SECOND.execute(this::onTimer));
+    }
+
+    /** Also after another process has taken the positions over, since that may have ended. */
+    private CompletableFuture<Void> renewIfDue() {
+        synchronized (this) {
+            if (latest == null || !own.isDueForRenewal(latest)) {
+                return CompletableFuture.completedFuture(null);
+            }
+        }
+        return onTopOfHeld(StoredTable::table, own::renewForItsWriter).thenAccept(this::keepFromExpiring);
     }
 
     /** Does not wait for saves. */
@@ -384,7 +362,8 @@ public final class SavedPositions implements AutoCloseable {
     public void close() {
         synchronized (this) {
             held = null;
-            oldest = null;
+            latest = null;
+            isSoleWriter = false;
             isClosed = true;
         }
         own.close();

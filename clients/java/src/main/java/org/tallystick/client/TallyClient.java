@@ -261,7 +261,7 @@ public final class TallyClient implements AutoCloseable {
 
     /** @param onWarning hears, before {@link SavedPositions#resume} starts to read, which positions are in doubt. It must not block. If it throws, nothing is read */
     public SavedPositions savedPositions(String group, Consumer<PositionWarning> onWarning) {
-        return new SavedPositions(this, group, onWarning, () -> {});
+        return new SavedPositions(this, group, onWarning, null);
     }
 
     /**

@@ -97,7 +97,7 @@ class GroupTableTest {
         GroupTable stored = GroupTable.EMPTY.withChanges(taken.changesSince(GroupTable.EMPTY));
         var positions = new GroupPositions("billing", stored, GroupTable.EMPTY);
 
-        assertThat(Reason.values())
+        assertThat(List.of(Reason.EXPIRED, Reason.REVOKED_KEY))
                 .allMatch(reason -> positions.hasRecentLoss(reason, day(129)))
                 .noneMatch(reason -> positions.hasRecentLoss(reason, day(131)));
     }

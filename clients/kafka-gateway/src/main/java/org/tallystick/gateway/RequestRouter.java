@@ -126,6 +126,7 @@ final class RequestRouter implements RequestHandler {
             default ->
                 shared.coordinator.answer(
                         request,
+                        software,
                         new GroupCoordinator.Caller(
                                 Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory, connection));
         };

@@ -11,7 +11,9 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
         /** They have no position, and any that they had has expired. */
         EXPIRED,
         /** A key that has since been revoked saved their positions last, or could have changed or cleared them afterwards. */
-        REVOKED_KEY
+        REVOKED_KEY,
+        /** The offsets that Kafka's clients have committed there lie beyond the end of the log. */
+        NOT_IN_THE_LOG
     }
 
     public PositionWarning {
@@ -33,6 +35,9 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
                 "The position in " + names + ", or the lack of one, was last saved under a key that has since been"
                         + " revoked. If that key was stolen, the thief may have cleared it, or moved it past unread messages."
                         + " Compare it with what the app has processed.";
+            case NOT_IN_THE_LOG ->
+                "The offset that was committed in " + names + " lies beyond the end of the log."
+                        + " Going on from it would skip the messages below it.";
         };
     }
 }

@@ -48,7 +48,29 @@ final class DoubtedOffsets {
                 .warningsAbout(partitions, app.client())
                 .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
+                .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenApply(_ -> saved.with(starts));
+    }
+
+    /** An expired offset would send the consumer to the end, past a backlog that waits beyond the group's true offset. */
+    private CompletableFuture<Void> startIfLongOutdated(TopicPartition asked) {
+        Bookmark lowest = saved.byPartition().get(asked);
+        if (lowest == null || !positions.isLowestOfSeveral(asked)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return unlessUnreadable(startOf(asked).thenAccept(start -> {
+            if (lowest.nextOffset() < start) {
+                LOG.warn(
+                        "The group {} of {} had offsets in {} under several keys. The records from the lowest, {}, up to {} have"
+                                + " expired, and it goes on there. Check that the app has processed them.",
+                        group,
+                        app.name(),
+                        asked,
+                        lowest.nextOffset(),
+                        start);
+                starts.put(asked, new Bookmark(start, null, NOTE));
+            }
+        }));
     }
 
     /** With {@code auto.offset.reset=latest}, a consumer would skip what came to a new partition before it heard of that. */

@@ -16,7 +16,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
+import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -55,6 +57,7 @@ import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.OffsetMessages.Commit;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
@@ -174,7 +177,34 @@ public final class GroupCoordinator {
      * Takes any of the requests about groups. Each waits until no other gateway can be serving the app, so that a group never
      * runs in two places.
      */
-    public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
+    public CompletableFuture<ApiMessage> answer(AbstractRequest request, ClientSoftware software, Caller caller) {
+        CompletableFuture<ApiMessage> answer = answer(request, caller);
+        return request instanceof OffsetFetchRequest
+                ? answer.exceptionallyCompose(
+                        error -> CompletableFuture.failedFuture(failureOfFetch(error, software, caller)))
+                : answer;
+    }
+
+    /**
+     * No error makes all clients ask for their offsets again. librdkafka does so only while the coordinator loads, or on a new connection.
+     * aiokafka, and Java's consumers before 3.9, give up on a coordinator that is not available.
+     */
+    private static Throwable failureOfFetch(Throwable error, ClientSoftware software, Caller caller) {
+        ApiException cause = KafkaErrors.asKafkas(error);
+        if (!(cause instanceof RetriableException)) {
+            return error;
+        }
+        if (software != ClientSoftware.OTHER) {
+            return Errors.NOT_COORDINATOR.exception(cause.getMessage());
+        }
+        if (cause instanceof NotCoordinatorException) {
+            // That makes it look for the coordinator too.
+            caller.connection.close().run();
+        }
+        return Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(cause.getMessage());
+    }
+
+    private CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
         if (claim.standsBy() || claim.isCutOff()) {
             if (!(request.data() instanceof ListGroupsRequestData)) {
                 return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());

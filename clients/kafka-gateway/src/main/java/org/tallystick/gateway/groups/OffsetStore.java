@@ -22,7 +22,6 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
-import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -107,7 +106,10 @@ final class OffsetStore {
 
     private CompletableFuture<Void> change(
             String group, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
-        CompletableFuture<Void> stored = tableOf(group).commit(group, takeOverFromNativeReader(group), changes);
+        var fence = new ReaderFence(app.client(), group, tableOf(group).read());
+        CompletableFuture<Void> stored = tableOf(group)
+                .commit(group, fence.before(changes), changes)
+                .thenCompose(_ -> fence.requireNotCrossed());
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);
         committing.put(group, ended);
@@ -153,23 +155,6 @@ final class OffsetStore {
 
     private TableWriter tableOf(String group) {
         return tables.get(GroupTable.indexOf(group));
-    }
-
-    /**
-     * Fences a native reader that has saved since the group last committed, or its next save would undo this commit. Its
-     * register exists then, so this takes no further ID.
-     */
-    private CompletableFuture<GroupTable> takeOverFromNativeReader(String group) {
-        PositionStore reader = PositionStore.ofReader(app.client(), group);
-        CompletableFuture<GroupTable> saved = reader.readPositions();
-        return tableOf(group)
-                .read()
-                .thenCombine(saved, (committed, its) -> new GroupPositions(group, committed, its))
-                .thenCompose(positions -> positions.isWithANativeReader()
-                        ? reader.takeOver(StoredTable::table)
-                                .thenApply(StoredTable::table)
-                                .whenComplete((_, _) -> reader.close())
-                        : saved);
     }
 
     /** Bounds the wait, and turns a failure into one that consumers know in answer to any request about groups. */

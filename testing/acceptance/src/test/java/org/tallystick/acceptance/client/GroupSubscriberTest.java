@@ -66,6 +66,10 @@ class GroupSubscriberTest {
             subscriber.save(messages.stream().map(Message::positionAfter).toList());
         }
 
+        void awaitSaves() {
+            subscriber.save(List.of(got.getLast().positionAfter())).join();
+        }
+
         int partitionCount() {
             return subscriber.partitions().size();
         }
@@ -144,6 +148,29 @@ class GroupSubscriberTest {
             publish("invoices", sent);
             pollUntil(() -> !cutOff.got.isEmpty(), () -> {}, cutOff);
             assertThat(textsOf(cutOff)).containsExactly(sent.getLast());
+        }
+    }
+
+    @Test
+    void aSaveOfWhatWasReadBeforeThePartitionWasLostAndRegainedFails() {
+        owner.createTopic("slow", 1).join();
+        var sent = new ArrayList<String>();
+        try (var slow = new Reader("slow")) {
+            pollUntil(() -> slow.partitionCount() == 1, () -> {}, slow);
+            publish("slow", sent);
+            Message early = slow.subscriber.poll(Duration.ofSeconds(60)).getFirst();
+            slow.client.disconnect();
+            publish("slow", sent);
+            try (var successor = new Reader("slow")) {
+                pollUntil(() -> successor.got.size() == 2, () -> {}, successor);
+                successor.awaitSaves();
+            }
+            publish("slow", sent);
+            slow.client.reconnect();
+            pollUntil(() -> !slow.got.isEmpty(), () -> {}, slow);
+
+            assertThatThrownBy(slow.subscriber.save(List.of(early.positionAfter()))::join)
+                    .hasMessageContaining("nothing was saved");
         }
     }
 

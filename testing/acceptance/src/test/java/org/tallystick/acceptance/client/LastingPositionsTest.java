@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.GroupPositions;
+import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.Register;
@@ -41,6 +42,7 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PositionWarning;
@@ -144,8 +146,12 @@ class LastingPositionsTest {
 
     /** Returns once all that the forgetful member's registers hold now has been trimmed. */
     private void outliveTheRetention(TallyClient client) {
-        long offset = publish(client, briefRegisters, "marker");
-        while (client.span(new TopicPartition(briefRegisters, 0)).join().start().nextOffset() <= offset) {
+        outliveTheRetention(client, briefRegisters);
+    }
+
+    private static void outliveTheRetention(TallyClient client, String topic) {
+        long offset = publish(client, topic, "marker");
+        while (client.span(new TopicPartition(topic, 0)).join().start().nextOffset() <= offset) {
             LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
         }
     }
@@ -229,6 +235,30 @@ class LastingPositionsTest {
     }
 
     @Test
+    void aStandbyHearsOfSuchAPositionWhenThePartitionComesToIt() {
+        TallyClient thief = newKeys(0, "standby");
+        TallyClient own = newKeys(0, "standby");
+        topic(own, "standby", 1);
+        GroupSubscriber holder = own.joinGroup("billing", "standby", Start.end());
+        awaitAPartition(holder);
+        try (GroupSubscriber standby = own.joinGroup("billing", "standby", Start.end(), warnings::add)) {
+            standby.whenStarted().join();
+            thief.savedPositions("billing").save(at("standby", 500)).join();
+            revoke(thief, own);
+            holder.close();
+            awaitAPartition(standby);
+        }
+
+        assertThat(warnings).map(PositionWarning::reason).containsExactly(Reason.REVOKED_KEY);
+    }
+
+    private static void awaitAPartition(GroupSubscriber subscriber) {
+        while (subscriber.partitions().isEmpty()) {
+            subscriber.poll(Duration.ofMillis(100));
+        }
+    }
+
+    @Test
     void soIsAPositionThatARevokedKeyMayHaveCleared() {
         TallyClient thief = newKeys(0, "cleared");
         TallyClient fresh = newKeys(0, "cleared");
@@ -244,6 +274,34 @@ class LastingPositionsTest {
         resume(fresh, topic, Start.end());
 
         assertThat(warnings).containsExactly(new PositionWarning(Reason.REVOKED_KEY, List.of(partition)));
+    }
+
+    /** The slow reader's warning comes after it has read the positions, and before it saves its starts. */
+    @Test
+    void aSlowReaderSavesNoLaterStartInAPartitionThatWasAddedAfterItsGroupBegan() {
+        TallyClient retired = newKeys(0, "slow");
+        TallyClient quick = newKeys(0, "slow");
+        topic(quick, "grown", 1);
+        Topic grown = quick.growTopic("grown", 2).join().topic();
+        try (var publisher = quick.newPublisher(PublisherOptions.DEFAULT)) {
+            publisher
+                    .send(OutgoingMessage.ofText("grown", "added").withPartition(1))
+                    .join();
+        }
+        commitAsAGateway(retired, Map.of());
+        revoke(retired, quick);
+
+        try (var slow = TallyClient.connect(exchange.folder().issue(0, "slow"), ClientOptions.DEFAULT)) {
+            slow.savedPositions(
+                            "billing",
+                            _ -> quick.savedPositions("billing")
+                                    .save(at("grown", 0))
+                                    .join())
+                    .resume(slow.newSubscriber(), grown, Start.end())
+                    .join();
+        }
+
+        assertThat(quick.savedPositions("billing").load().join().byPartition()).isEqualTo(at("grown", 0, 0));
     }
 
     private static void commitAsAGateway(TallyClient client, Map<TopicPartition, Optional<Bookmark>> changes) {
@@ -379,12 +437,50 @@ class LastingPositionsTest {
         }
     }
 
+    @Test
+    void theyAlsoLastAfterTheGroupsJobOnAnotherTopicHasEnded() {
+        TallyClient client = newKeys(FORGETFUL, "outlived");
+        topic(client, "outlived", 1);
+        try (GroupSubscriber running = client.joinGroup("billing", "outlived", Start.end())) {
+            awaitAPartition(running);
+            resume(client, topic(client, "job", 1), Start.end());
+            outliveTheRetention(client);
+
+            assertThat(client.savedPositions("billing").load().join().byPartition())
+                    .containsKey(new TopicPartition("outlived", 0));
+        }
+    }
+
+    @Test
+    void aGroupThatStartsAtATimeIsToldWhatHasExpiredSince() {
+        TallyClient client = newKeys(0, "late");
+        client.createTopic("fleeting", 1, new Retention(1000, Retention.UNLIMITED))
+                .join();
+        outliveTheRetention(client, "fleeting");
+
+        try (GroupSubscriber share = client.joinGroup("billing", "fleeting", Start.time(1))) {
+            share.whenStarted().join();
+            publish(client, "fleeting", "later");
+
+            assertThatThrownBy(() -> share.poll(Duration.ofSeconds(60)))
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            error ->
+                                    assertThat(error.gap().map(Gap::fromOffset)).hasValue(0L));
+        }
+    }
+
     /** The bytes are those that level 1 wrote, under each key's own registers. */
     @Test
-    void ofSeveralPositionsFromLevelOneTheLowestCounts() {
+    void ofSeveralPositionsFromLevelOneARevokedKeysCountsOnlyWhereItIsAlone() {
         TallyClient first = newKeys(2, "upgraded");
         TallyClient second = newKeys(2, "upgraded");
         Topic topic = topic(first, "upgraded", 3);
+        try (var publisher = first.newPublisher(PublisherOptions.DEFAULT)) {
+            for (int number = 0; number < 120; number++) {
+                publisher.send(OutgoingMessage.ofText("upgraded", "old").withPartition(number % 3));
+            }
+        }
         byte[] table = new ByteWriter()
                 .u32(1)
                 .string("billing")
@@ -412,11 +508,9 @@ class LastingPositionsTest {
         resume(second, topic, Start.end());
 
         assertThat(warnings)
-                .containsExactly(new PositionWarning(
-                        Reason.REVOKED_KEY,
-                        List.of(new TopicPartition("upgraded", 0), new TopicPartition("upgraded", 2))));
+                .containsExactly(new PositionWarning(Reason.REVOKED_KEY, List.of(new TopicPartition("upgraded", 2))));
         SavedPositions third = newKeys(2, "upgraded").savedPositions("billing");
-        assertThat(third.load().join().byPartition()).isEqualTo(at("upgraded", 5, 20, 7));
+        assertThat(third.load().join().byPartition()).isEqualTo(at("upgraded", 10, 20, 7));
         third.save(at("upgraded", 50)).join();
         assertThat(newKeys(2, "upgraded")
                         .savedPositions("billing")

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -31,7 +32,9 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
@@ -296,6 +299,64 @@ class SavedPositionsTest {
                         return positions.afterCommit(changes, last.timeMillis()).orElseThrow();
                     })
                     .join();
+        }
+    }
+
+    private static Topic topicWith(int messages, String name, TallyClient client) {
+        Topic topic = client.createTopic(name, 1).join().topic();
+        publish(messages, new TopicPartition(name, 0), client);
+        return topic;
+    }
+
+    private static void publish(int messages, TopicPartition to, TallyClient client) {
+        try (var publisher = client.newPublisher(PublisherOptions.DEFAULT)) {
+            for (int number = 0; number < messages; number++) {
+                publisher
+                        .send(OutgoingMessage.ofText(to.topic(), "pay " + number)
+                                .withPartition(to.partition()))
+                        .join();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ofTwoReadersThatHaveOnlyResumedTheLaterOnePrevails(boolean laterSavesFirst) {
+        var partition = new TopicPartition("replaced-" + laterSavesFirst, 0);
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic topic = topicWith(0, partition.topic(), client);
+            save(client.savedPositions(topic.name()), partition, 0).join();
+            SavedPositions earlier = client.savedPositions(topic.name());
+            SavedPositions later = client.savedPositions(topic.name());
+            earlier.resume(client.newSubscriber(), topic, Start.earliest()).join();
+            later.resume(client.newSubscriber(), topic, Start.earliest()).join();
+            if (laterSavesFirst) {
+                save(later, partition, 400).join();
+                assertThat(succeeds(save(earlier, partition, 99))).isFalse();
+            }
+
+            assertThat(succeeds(save(earlier, partition, 100))).isFalse();
+            assertThat(succeeds(save(later, partition, 500))).isTrue();
+        }
+    }
+
+    @Test
+    void aCommittedOffsetBeyondTheEndIsNotWaitedFor() {
+        var partition = new TopicPartition("mirrored", 0);
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic topic = topicWith(1, "mirrored", client);
+            commitAsAGateway(client, "mirrored", partition, 2);
+            var warnings = new CopyOnWriteArrayList<PositionWarning>();
+            SavedPositions saved = client.savedPositions("mirrored", warnings::add);
+            Subscriber subscriber = client.newSubscriber();
+
+            assertThat(succeeds(saved.resume(subscriber, topic, Start.end()))).isFalse();
+            saved.resume(subscriber, topic, Start.earliest()).join();
+
+            assertThat(warnings).singleElement().asString().contains("beyond the end");
+            assertThat(subscriber.poll(Duration.ofSeconds(60)))
+                    .map(Message::text)
+                    .containsExactly("pay 0");
         }
     }
 }

@@ -66,20 +66,29 @@ class OldFoldersTest {
         });
     }
 
-    /** The app's other keys had come to 2 and 3, and these to 6 and 8. */
+    /** The app's first keys had come to 2 and 3, and those that replaced them to 6 and 8. */
     @Test
     void withTwoPositionsForOneAppsName() throws Exception {
+        goesOnFrom(6, 8, "twice-2.profile");
+    }
+
+    @Test
+    void withALaterKeysPositionBeyondItsOwn() throws Exception {
+        goesOnFrom(2, 3, "twice-1.profile");
+    }
+
+    private void goesOnFrom(int position, int kafkaOffset, String profile) throws Exception {
         try (var sample = new OldSample(1, "clean", folder)) {
             sample.exchange.startAll();
-            Path further = sample.folder.resolve("twice-2.profile");
+            Path further = sample.folder.resolve(profile);
 
-            for (int next = 2; next < 4; next++) {
+            for (int next = position; next < position + 2; next++) {
                 assertThat(sample.tally("subscribe customs.notices --group readers --max 1 --profile " + further)
                                 .succeeded()
                                 .lines())
                         .containsExactly("notice " + next);
             }
-            hasKafkaOffset(further, 3);
+            hasKafkaOffset(further, kafkaOffset);
         }
     }
 

@@ -1,0 +1,62 @@
+package org.tallystick.gateway.groups;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.tallystick.client.GroupPositions;
+import org.tallystick.client.GroupTable;
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.PositionStore.StoredTable;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.TopicPartition;
+
+/** Keeps a group's native reader, which saves in another register, from undoing one commit unawares. */
+final class ReaderFence {
+    private final String group;
+    private final PositionStore reader;
+    private final CompletableFuture<GroupTable> committed;
+    private final CompletableFuture<GroupTable> saved;
+
+    ReaderFence(TallyClient client, String group, CompletableFuture<GroupTable> committed) {
+        this.group = group;
+        this.reader = PositionStore.ofReader(client, group);
+        this.committed = committed;
+        this.saved = reader.readPositions().thenCombine(committed, (its, _) -> its);
+    }
+
+    private GroupPositions with(GroupTable readers) {
+        return new GroupPositions(group, committed.resultNow(), readers);
+    }
+
+    /** Fences a reader that has saved since the last commit, and returns its table. Its register exists then, so this takes no further ID. */
+    CompletableFuture<GroupTable> before(Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
+        return saved.thenCompose(found -> !with(found).isWithANativeReader()
+                ? saved
+                : reader.takeOver(last -> {
+                            GroupPositions positions = with(last.table());
+                            return positions.fenceFor(changes.apply(positions.bookmarks()));
+                        })
+                        .thenApply(StoredTable::table)
+                        .whenComplete((_, _) -> reader.close()));
+    }
+
+    /**
+     * Call it once the commit is stored. A reader that saves after a commit reads the commits again before its next save. So either it
+     * sees this one, or this sees its save, and then the consumer's next try fences it.
+     */
+    CompletableFuture<Void> requireNotCrossed() {
+        GroupPositions found = with(saved.resultNow());
+        if (found.nativeSaves() == 0 || found.isWithANativeReader()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return reader.readPositions().thenAccept(now -> {
+            if (with(now).nativeSaves() > found.nativeSaves()) {
+                throw new CoordinatorNotAvailableException("A native reader of that name has saved meanwhile.");
+            }
+        });
+    }
+}
