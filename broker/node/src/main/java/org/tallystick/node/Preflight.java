@@ -38,6 +38,7 @@ public final class Preflight {
     public static String check(NodeConfig config) {
         requireOwn("peerListen", config.peerListen());
         requireOwn("clientListen", config.clientListen());
+        requireWritable(config.dataFolder());
         requireFolders(config);
         requireResources(config);
         Seat seat = config.seat();
@@ -58,9 +59,8 @@ public final class Preflight {
                         Files.exists(config.dataFolder()) ? "exists" : "will be made");
     }
 
-    /** @throws ConfigException if a start would refuse the data folder or the marks beside it */
+    /** @throws ConfigException if a start would refuse what the data folder holds, or the marks beside it */
     public static void requireFolders(NodeConfig config) {
-        requireWritable(config.dataFolder());
         if (Files.exists(config.markFolder())) {
             RollbackMark.requireWritable(RollbackMark.fileOf(config));
         }
