@@ -5,6 +5,7 @@
 # That folder holds roster.json, node.key (owned by user 7100) and a node.json with
 #   "data": "/var/lib/tallystick/data", "markFolder": "/var/lib/tallystick-mark",
 #   "peerListen": "0.0.0.0:7100", "clientListen": "0.0.0.0:7200"
+# The folder is mounted read-only, so the first start stops, and says how to put its permit in the volume "mark".
 name: tallystick
 services:
   node:

@@ -529,6 +529,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kn-13](bug-kn-13.md) | KN-13: an honest leader was accused after a power cut in which it alone had entered the next view |
 | [bug-kb-3](bug-kb-3.md) | KB-3: a recovery dropped what the cold stores held |
 | [bug-kb-1](bug-kb-1.md) | KB-1: snapshots without their marks gave acknowledged offsets to other messages |
+| [bug-ops-402](bug-ops-402.md) | OPS-402: a backup passed for the latest folder after a command of a recovery |
 | [bug-store-208](bug-store-208.md) | STORE-208: a node that gave up cold history fetched nothing back |
 | [bug-store-204](bug-store-204.md) | STORE-204: an odd answer of a store halted the node, or passed for an empty bucket |
 | [bug-store-205](bug-store-205.md) | STORE-205: a hanging store kept a node from stopping |

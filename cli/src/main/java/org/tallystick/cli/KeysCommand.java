@@ -13,6 +13,7 @@ import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.FirstStart;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,6 +65,7 @@ final class KeysCommand {
             throw new CommandException("A node needs two different ports, one for peers and one for clients.");
         }
         PublicFiles.writeNode(writeSecret(out, keys, encrypts), node);
+        FirstStart.permitInPlace(out);
         tell(out);
     }
 

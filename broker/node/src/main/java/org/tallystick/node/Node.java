@@ -102,6 +102,7 @@ public final class Node implements AutoCloseable {
     private void assemble(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
         Seat seat = config.seat();
         PrometheusMeterRegistry meters = Metrics.newRegistry(seat);
+        new FirstStart(config).admit();
         boolean isFolderNew = !Files.exists(config.dataFolder());
         var platform = new RealPlatform(config, rosterStore.latest(), interceptors, meters, parts, onFailure);
         if (isFolderNew) {

@@ -32,6 +32,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * A node's one configuration file, read and checked. docs/reference/node.md lists the settings.
  *
  * @param file where it was read from
+ * @param keyFile what "keys" names, which may be gone once the node runs with its next keys
  * @param markFolder where the {@link RollbackMark} lies
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere
@@ -46,6 +47,7 @@ public record NodeConfig(
         Path file,
         Seat seat,
         PrivateKeys keys,
+        Path keyFile,
         Path dataFolder,
         Path markFolder,
         Address peerListen,
@@ -161,6 +163,7 @@ public record NodeConfig(
                 file,
                 seat,
                 keys,
+                in.path("keys"),
                 in.path("data"),
                 parseMarkFolder(in),
                 peerListen,

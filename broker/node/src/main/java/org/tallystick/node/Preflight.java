@@ -65,6 +65,7 @@ public final class Preflight {
             RollbackMark.requireWritable(RollbackMark.fileOf(config));
         }
         try {
+            var _ = new FirstStart(config).isDue();
             if (!Files.exists(config.dataFolder().resolve(FolderStamp.FILE))) {
                 new ReportMark(config).requireKnownTo(JournalRecord.RecoveryStatus.NONE);
             } else if (!FolderLock.isHeld(config.dataFolder())) {

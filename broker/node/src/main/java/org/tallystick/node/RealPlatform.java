@@ -166,7 +166,7 @@ final class RealPlatform implements Platform {
         new ReportMark(config).requireKnownTo(stored.recovery());
         var mark = new RollbackMark(config, LOG::warn);
         RecoveredState state = mark.settle(store, stored);
-        parts.add(mark, RollbackMark::advance).advance();
+        parts.add(mark, RollbackMark::advance);
         parts.add(new TaskScheduler("mark", 1, onFailure), TaskScheduler::close)
                 .every(RollbackMark.PERIOD, mark::advance);
         return state;

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.tallystick.config.AtomicFile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -34,6 +35,8 @@ public final class RollbackMark {
     /** The second number is not used. */
     private static final Pattern LINE = Pattern.compile("tallystick-count-1 ([0-9]{18}) [0-9]{18}\n");
 
+    private static final String INSIDE = "count";
+
     private final Path folder;
     private final Path inside;
     private final Path outside;
@@ -44,7 +47,7 @@ public final class RollbackMark {
 
     public RollbackMark(NodeConfig config, Consumer<String> warnings) {
         folder = config.dataFolder();
-        inside = folder.resolve("count");
+        inside = folder.resolve(INSIDE);
         outside = fileOf(config);
         this.warnings = warnings;
     }
@@ -64,36 +67,54 @@ public final class RollbackMark {
         }
     }
 
+    static boolean hasCounted(Path dataFolder) {
+        return Files.exists(dataFolder.resolve(INSIDE));
+    }
+
+    /** Whether anything shows that this node has counted before. */
+    boolean hasBegun() {
+        return Files.exists(inside) || Files.exists(outside);
+    }
+
+    /** Only for a {@link FirstStart}. It is atomic, since half a mark would count as a lost one. */
+    void begin() throws IOException {
+        if (Files.exists(outside.resolveSibling("."))) {
+            requireWritable(outside);
+        }
+        AtomicFile.write(outside, lineOf(0).getBytes(StandardCharsets.ISO_8859_1), AtomicFile.FOR_ALL);
+    }
+
     /** Returns the state to go on from. If the folder is an old one, the journal first records that it has forgotten votes. */
     public synchronized RecoveredState settle(Store store, RecoveredState stored) {
         try {
             long own = read(inside).orElse(0);
             OptionalLong mark = read(outside);
             boolean isBehindMark = own < mark.orElse(0);
-            // A crash leaves the mark one step behind, and missing only before the first step. One that is further
-            // behind has not followed this folder.
-            boolean isOld = isBehindMark || mark.orElse(-1) < own - 1;
+            // A crash leaves the mark one step behind. One that is further behind has not followed this folder.
+            boolean isOld = isBehindMark || mark.isEmpty() || mark.getAsLong() < own - 1;
             requireWritable(outside);
             RecoveredState state = isOld ? stored.afterRollback() : stored;
             if (isOld) {
                 store.awaitRoom();
                 store.appendAndSync(List.of(new JournalRecord.Amnesia(true), state.recovery()));
-                warnings.accept(
-                        "This node's disk is empty or older than its last vote, "
-                                + (isBehindMark
-                                        ? "as " + outside + " shows"
-                                        : "or may be, since " + outside + " is missing or outdated")
-                                + ". It votes again once a quorum of the others has let it rejoin. If too few of them remember their"
-                                + " votes, publishing stays halted until the members run `tally recover`. See docs/guides/recovery.md.");
+                warnings.accept("This node's disk is empty or older than its last vote, "
+                        + (isBehindMark
+                                ? "as " + outside + " shows"
+                                : "or may be, since " + outside + " is missing or outdated")
+                        + ". It votes again once a quorum of the others has let it rejoin. If too few of them remember their"
+                        + " votes, publishing stays halted until the members run `tally recover`. See docs/guides/recovery.md."
+                        + (mark.isEmpty() && stored.partitions().isEmpty()
+                                ? " If the group has never run, see \"The first start\" in docs/guides/deploy.md."
+                                : ""));
             }
             // A crash before this leaves the folder looking as old as it did.
             count = Math.max(own, mark.orElse(0));
-            for (Path file : List.of(inside, outside)) {
-                write(file);
-                try (var parent = FileChannel.open(file.toAbsolutePath().getParent())) {
-                    parent.force(true);
-                }
-            }
+            create(inside);
+            create(outside);
+            // Or the copy that this folder was restored from would now match the mark.
+            count++;
+            write(inside);
+            write(outside);
             return state;
         } catch (IOException e) {
             throw StorageException.cannotUse(folder.toString(), e);
@@ -117,14 +138,21 @@ public final class RollbackMark {
         }
     }
 
+    private void create(Path file) throws IOException {
+        write(file);
+        try (var parent = FileChannel.open(file.toAbsolutePath().getParent())) {
+            parent.force(true);
+        }
+    }
+
+    private static String lineOf(long count) {
+        return String.format(Locale.ROOT, "tallystick-count-1 %018d %018d\n", count, 0);
+    }
+
     /** In place, in one sector and always of one length, so that it needs no free space and holds up no other sync. */
     private void write(Path file) throws IOException {
         Files.writeString(
-                file,
-                String.format(Locale.ROOT, "tallystick-count-1 %018d %018d\n", count, 0),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DSYNC);
+                file, lineOf(count), StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     }
 
     /** Empty if it is missing or damaged. */

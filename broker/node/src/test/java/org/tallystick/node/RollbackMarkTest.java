@@ -63,6 +63,26 @@ class RollbackMarkTest {
     }
 
     @Test
+    void soHasAnEmptyOneOnANewMachine() throws IOException {
+        assertThat(startsWithAmnesia()).isFalse();
+        Files.move(config.dataFolder(), root.resolve("lost"));
+        Files.delete(mark());
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
+    void soHasAMachineThatIsRestoredFromABackupOfBeforeItsFirstStart() throws IOException {
+        FirstStart.permitInPlace(config.keyFile());
+        Path backup = copyOf(config.markFolder());
+        assertThat(startsWithAmnesia()).isFalse();
+
+        putInPlace(backup, config.markFolder());
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
     void soHasABackupOnANewMachine() throws Exception {
         startsWithAmnesia();
 
@@ -125,6 +145,18 @@ class RollbackMarkTest {
     }
 
     @Test
+    void aBackupThatACommandHasOpenedIsStillOldWhenItIsRestoredAgain() throws IOException {
+        startsWithAmnesia();
+        Path backup = copyOf(config.dataFolder());
+        Files.delete(mark());
+        new NodeRecovery(config, root.resolve("recovery"), _ -> {}).report(1);
+
+        putInPlace(backup, config.dataFolder());
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
     void aMarkOnAnotherVolumeShowsThatTheWholeVolumeWasRestored() throws IOException {
         setMarkFolder(Files.createDirectory(root.resolve("marks")));
         Path volume = config.dataFolder().resolve("..").normalize();
@@ -158,11 +190,11 @@ class RollbackMarkTest {
     }
 
     private boolean startsWithAmnesia() {
+        new FirstStart(config).admit();
         try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
-            var mark = new RollbackMark(config, warnings::add);
-            boolean hasAmnesia = mark.settle(store, store.recovered()).hasAmnesia();
-            mark.advance();
-            return hasAmnesia;
+            return new RollbackMark(config, warnings::add)
+                    .settle(store, store.recovered())
+                    .hasAmnesia();
         }
     }
 

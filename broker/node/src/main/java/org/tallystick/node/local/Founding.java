@@ -21,6 +21,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.FirstStart;
 import org.tallystick.storage.archive.KeepPolicy;
 
 /**
@@ -106,6 +107,7 @@ public final class Founding {
             for (int group = 0; group < roster.groups().size(); group++) {
                 KeyFile.write(
                         exchange.keyFile(member, group), founder.nodeKeys().get(group));
+                var _ = FirstStart.permit(exchange.keyFile(member, group));
                 writeConfig(exchange, member, group);
             }
         }

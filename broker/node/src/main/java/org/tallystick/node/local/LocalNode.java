@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.Folders;
 import org.tallystick.config.KeyFile;
+import org.tallystick.node.FirstStart;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.RollbackMark;
 
@@ -60,9 +61,17 @@ public final class LocalNode {
         launch = how;
         try {
             KeyFile.makePrivate(folder.keyFile(member, group));
+            permitUpgrade();
             running = how.launch(folder, member, group);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start the node of " + name(), e);
+        }
+    }
+
+    /** A whole exchange in one folder is copied with its marks, so a copy of level 1 is as good as one of a later level. */
+    private void permitUpgrade() throws IOException {
+        if (FirstStart.isOfLevelOne(folder.dataFolder(member, group))) {
+            var _ = FirstStart.permit(folder.keyFile(member, group));
         }
     }
 

@@ -25,6 +25,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.FirstStart;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.ReportMark;
 import org.tallystick.node.RollbackMark;
@@ -291,6 +292,7 @@ public final class NodeRecovery {
     }
 
     private <T> T onDataFolder(FolderStep<T> step) throws IOException {
+        new FirstStart(config).admit();
         boolean isFolderNew = !Files.exists(config.dataFolder());
         ColdStore cold = config.cold() == null ? null : config.cold().open();
         try (cold;

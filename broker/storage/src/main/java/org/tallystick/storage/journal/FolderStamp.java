@@ -47,6 +47,13 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
         return BadSectors.readAround(disk, FILE, 0, 2 * COPY_BYTES);
     }
 
+    /** Whether no later release than that of level 1 has opened the folder. */
+    public static boolean isOfLevelOne(Disk disk) throws IOException {
+        byte[] bytes = bytesOn(disk);
+        int from = Checksums.holds(bytes, 0, USED_BYTES) ? 0 : COPY_BYTES;
+        return new ByteReader(ByteBuffer.wrap(bytes, from + Long.BYTES, Short.BYTES)).u16() == OLDEST_VERSION;
+    }
+
     /** Whoever's it is. */
     public static FolderStamp read(Disk disk) throws IOException {
         byte[] bytes = bytesOn(disk);

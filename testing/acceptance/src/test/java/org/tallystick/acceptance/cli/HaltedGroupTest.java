@@ -23,6 +23,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.LocalNode;
 
 /** Every node is up and current, and yet nothing can be published. Each tool must say so, whatever two liars say. */
 @Tag("split")
@@ -80,6 +81,18 @@ class HaltedGroupTest {
             exchange.local().killAll();
             exchange.local().startAll();
             start("publish releases").type("after the restart\n").finish().succeeded();
+        }
+    }
+
+    @Test
+    void aGroupThatHasLostEveryDiskAndMarkIsNotFoundedAgain() throws Exception {
+        try (var exchange = start(4, 1)) {
+            start("publish releases").type("release\n").finish().succeeded();
+
+            exchange.local().nodes().forEach(LocalNode::wipe);
+            exchange.local().startAll();
+
+            tally("status").failedSaying("HALTED. 0 of 4 members can vote", "tally recover");
         }
     }
 

@@ -23,6 +23,8 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.RollbackMark;
 import org.tallystick.node.local.LocalExchange;
 
 /** The present nodes start on data folders that earlier releases wrote, and go on where those left off. */
@@ -154,6 +156,7 @@ class OldFoldersTest {
     @Test
     void afterARecovery() throws Exception {
         OldSample.forEachLevel("recovery", folder, sample -> {
+            sample.vouchForFolders();
             sample.tally("recover enact customs/node.json recovery").succeeded();
             goesOn(sample, 10);
             rebuildsANode(sample);
@@ -176,11 +179,29 @@ class OldFoldersTest {
     @Test
     void withARecoveryThatWasSignedAndNotEnacted() throws Exception {
         OldSample.forEachLevel("recovery-signed", folder, sample -> {
+            sample.vouchForFolders();
             for (String member : sample.exchange.roster().memberNames()) {
                 sample.tally("recover enact " + member + "/node.json recovery").succeeded();
             }
             goesOn(sample, 10);
         });
+    }
+
+    /** The exchange may have been upgraded and have gone on since these copies were taken. */
+    @Test
+    void butBackupsOfLevelOneOnNewMachinesGiveAwayNoOffset() throws Exception {
+        try (var sample = new OldSample(1, "clean", folder)) {
+            sample.tally("node --check customs/node.json").failedSaying("whether it is the latest or a backup");
+            sample.tally("node customs/node.json").failedSaying("whether it is the latest or a backup");
+
+            for (int member = 0; member < sample.exchange.nodes().size(); member++) {
+                Files.createFile(RollbackMark.fileOf(
+                        NodeConfig.read(sample.exchange.folder().configFile(member))));
+            }
+            sample.exchange.startAll();
+
+            sample.tally("status").failedSaying("HALTED. 0 of 4 members can vote", "tally recover");
+        }
     }
 
     /** @param held how many messages the old release left in the first partition */

@@ -14,10 +14,12 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.node.FirstStart;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.FreePorts;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.local.LocalNode;
 
 /** An exchange that an earlier release left, unpacked and moved to free ports. testing/samples/README.md says what each holds. */
 public final class OldSample implements AutoCloseable {
@@ -68,6 +70,15 @@ public final class OldSample implements AutoCloseable {
                 .finish()
                 .succeeded();
         return target.resolve(name);
+    }
+
+    /** What the operators do who have copied healthy folders of level 1. */
+    void vouchForFolders() {
+        if (level == 1) {
+            for (LocalNode node : exchange.nodes()) {
+                var _ = FirstStart.permit(exchange.folder().keyFile(node.member(), node.group()));
+            }
+        }
     }
 
     private void moveToFreePorts() throws IOException {
