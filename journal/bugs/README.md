@@ -79,6 +79,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-73](bug-new-core-73.md) | NEW-CORE-73: a node that lacks a decision serves a reader whose right it has ended |
 | [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
 | [a-set-aside-commit-changed-hands](a-set-aside-commit-changed-hands.md) | A retired key's COMMIT could pass for its successor's |
+| [bug-safe-201](bug-safe-201.md) | SAFE-201: after a resume from cold history, a replica prepared a rival of its view's base |
+| [bug-kb-9](bug-kb-9.md) | KB-9: a leap of the clocks trimmed messages early once the retention was shortened |
 
 ## Positions and groups
 
@@ -454,6 +456,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [saved-proofs-were-not-synced](saved-proofs-were-not-synced.md) | A power cut after exit 0 could take a receipt, evidence or a signed vote |
 | [what-a-revoked-key-did-to-positions](what-a-revoked-key-did-to-positions.md) | What a revoked key had done to positions went unreported, or could not be undone |
 | [a-sender-could-spoil-its-receipt](a-sender-could-spoil-its-receipt.md) | A sender could make the receipt of its own message read as a forgery |
+| [bug-core-202](bug-core-202.md) | CORE-202: one app froze every node with forged recovery records |
 
 ## Tests, benchmarks and the promise check
 

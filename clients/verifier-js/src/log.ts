@@ -138,9 +138,9 @@ export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes): boolean {
   return verifyEd25519(slice.signingKey, request, signature);
 }
 
-const LATEST_LEVEL = 2;
+const LATEST_LEVEL = 3;
 
-/** Gives the epoch. Files are verified by the same rules at both levels. */
+/** Gives the epoch. Files are verified by the same rules at all levels. */
 function readLevelAndEpoch(reader: Reader): number {
   const both = reader.u32();
   const level = both >>> 24;

@@ -40,13 +40,13 @@ class UpgradeFromLevelOneTest {
     private final Batch old = first(GOVERNANCE, 0, slice(GOVERNANCE)).atLevel(FormatLevel.FIRST);
 
     @Test
-    void aNewExchangeLogsNothingUnaskedAndIsAtLevelTwoFromItsFirstRecord() {
+    void aNewExchangeLogsNothingUnaskedAndIsAtLevelThreeFromItsFirstRecord() {
         exchange.runFor(30 * SECOND);
         assertThat(log(GOVERNANCE)).isEmpty();
 
         exchange.govern(new CreateTopic("topic", 1));
 
-        assertThat(levels(GOVERNANCE)).containsExactly(2, 2);
+        assertThat(levels(GOVERNANCE)).containsExactly(3, 3);
     }
 
     @Test
@@ -84,7 +84,7 @@ class UpgradeFromLevelOneTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void aLeaderCannotChooseTheOldRules(int level) {
         exchange.govern(new CreateTopic("topic", 1));
         Submission slice = slice(1);
@@ -94,7 +94,7 @@ class UpgradeFromLevelOneTest {
                         new Proposal.Entry(0, first(1, 2, slice).atLevel(level), List.of(slice.authenticator())))));
         exchange.runFor(SECOND);
 
-        assertThat(levels(1)).isEqualTo(level == 2 ? List.of(2) : List.of());
+        assertThat(levels(1)).isEqualTo(level == 3 ? List.of(3) : List.of());
     }
 
     @Test
@@ -102,9 +102,9 @@ class UpgradeFromLevelOneTest {
         var group = new MemoryGroup(MEMBERS);
         group.createPartitions(1);
 
-        assertThatThrownBy(() -> group.enact(new SetLevel(3, false)))
+        assertThatThrownBy(() -> group.enact(new SetLevel(4, false)))
                 .isInstanceOf(UnknownLevelException.class)
-                .hasMessageContainingAll("voted in format level 3", "knows levels up to 2", "Nothing is lost");
+                .hasMessageContainingAll("voted in format level 4", "knows levels up to 3", "Nothing is lost");
     }
 
     private Submission slice(int partition) {

@@ -20,6 +20,8 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -65,8 +67,10 @@ public final class Store implements Journal, History, AutoCloseable {
     private final LocalLog localLog;
     private final BackgroundWork backgroundWork;
     private final WriteFailure writeFailure;
+    private final FolderStamp stamp;
     private @Nullable RecoveredState recovered;
     private boolean isClosed;
+    private int stampedLevel = FormatLevel.SECOND;
 
     private Store(
             Disk disk,
@@ -81,6 +85,7 @@ public final class Store implements Journal, History, AutoCloseable {
         this.options = options;
         this.notes = notes;
         writeFailure = new WriteFailure(disk.describe(""));
+        stamp = outcome.stamp();
         storeState = outcome.memory();
         recovered = storeState.recovered();
         var blocks = new BlockLocator(storeState, outcome.archive());
@@ -147,9 +152,29 @@ public final class Store implements Journal, History, AutoCloseable {
         if (isClosed) {
             throw new StorageException("The store in " + disk.describe("") + " is closed");
         }
-        JournalFrame frame = writeFailure.guard(() -> storeState.append(records));
+        JournalFrame frame = writeFailure.guard(() -> {
+            raiseStampFor(records);
+            return storeState.append(records);
+        });
         backgroundWork.onAppended(frame);
         writeFailure.throwIfAny();
+    }
+
+    private void raiseStampFor(List<JournalRecord> records) throws IOException {
+        for (int i = 0; i < records.size() && stampedLevel < FormatLevel.LATEST; i++) {
+            List<Batch> batches = switch (records.get(i)) {
+                case JournalRecord.Backed backed ->
+                    backed.held().stream().mapToObj(backed.batches()::get).toList();
+                case JournalRecord.Held held -> List.of(held.batch());
+                default -> List.of();
+            };
+            for (Batch batch : batches) {
+                if (batch.level() > stampedLevel) {
+                    stamp.raiseFor(batch.level(), disk);
+                    stampedLevel = batch.level();
+                }
+            }
+        }
     }
 
     /** From 0 while background work keeps up, to 1 when nothing more should be let in. It never blocks. */

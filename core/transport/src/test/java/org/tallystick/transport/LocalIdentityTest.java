@@ -103,32 +103,33 @@ class LocalIdentityTest {
         End caller = connectClaiming(new LevelRange(7, 8));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format level 2, and the newer format levels 7 to 8");
+                .hasMessageContaining("older speaks format levels 2 to 3, and the newer format levels 7 to 8");
     }
 
     @Test
     void soIsTheReleaseOfLevelOne() throws Exception {
         End caller = connectClaiming(out -> out.u16(1).put(roster.exchange()));
         assertRefused(caller, Reason.WRONG_VERSION);
-        assertThat(caller.cause()).hasMessageContaining("older speaks format level 1, and the newer format level 2");
+        assertThat(caller.cause())
+                .hasMessageContaining("older speaks format level 1, and the newer format levels 2 to 3");
     }
 
     @Test
     void aLaterReleaseSpeaksThisOnesLevelAndIsExcusedOnlyForLaterVersions() throws Exception {
-        connectClaiming(claimOf(new LevelRange(2, 3)));
+        connectClaiming(claimOf(new LevelRange(2, 4)));
         Connection withLater = next(server.accepted).connection();
         connectClaiming(claimOf(LevelRange.OWN));
         Connection withSame = next(server.accepted).connection();
 
-        assertThat(withLater.level()).isEqualTo(2);
-        assertThat(withLater.excuses(new UnknownVersionException("level 3"))).isTrue();
+        assertThat(withLater.level()).isEqualTo(3);
+        assertThat(withLater.excuses(new UnknownVersionException("level 4"))).isTrue();
         assertThat(withLater.excuses(new MalformedException("junk"))).isFalse();
-        assertThat(withSame.excuses(new UnknownVersionException("level 3"))).isFalse();
+        assertThat(withSame.excuses(new UnknownVersionException("level 4"))).isFalse();
     }
 
     @Test
     void theRangeOfLevelsCannotBeLoweredOnTheWay() throws Exception {
-        IdentityClaim signed = claimOf(new LevelRange(2, 3));
+        IdentityClaim signed = claimOf(new LevelRange(2, 4));
         var lowered = new IdentityClaim(
                 LevelRange.OWN, signed.exchange(), signed.peer(), signed.keyEpoch(), signed.signature());
         assertRefused(connectClaiming(lowered), Reason.UNKNOWN_KEY);

@@ -11,12 +11,12 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /**
- * A second build, which also knows a made-up format level 3. It is this one's sources with a few edits, compiled and put first on the
+ * A second build, which also knows a made-up format level 4. It is this one's sources with a few edits, compiled and put first on the
  * class path. It differs in a signed format, on the wire and on disk, and so shows where a real release must switch by level.
  */
 public final class NextReleaseBuild {
     /** What a node logs when a peer has used the new wire format. */
-    public static final String GREETED = "Greeted at level 3 by member ";
+    public static final String GREETED = "Greeted at level 4 by member ";
 
     /** Replaces the one place where that class has {@code text}. */
     private record Edit(String className, String text, String result) {
@@ -26,54 +26,34 @@ public final class NextReleaseBuild {
     }
 
     private static final List<Edit> EDITS = List.of(
-            new Edit("FormatLevel", "int LATEST = SECOND;", "int LATEST = 3;"),
+            new Edit("FormatLevel", "int LATEST = THIRD;", "int LATEST = 4;"),
             new Edit("VersionGauges", "VersionGauges.class.getPackage().getImplementationVersion()", "\"next\""),
 
             // Signed: by the batch's own level, its chain hash covers a further byte.
             Edit.after("BatchHeader", "public Digest hash() {", """
-                    if (level >= 3) {
-                        return Sha256.hash(Sha256.Domain.BATCH_HEADER, out -> out.put(this).u8(3));
+                    if (level >= 4) {
+                        return Sha256.hash(Sha256.Domain.BATCH_HEADER, out -> out.put(this).u8(4));
                     }"""),
 
             // On the wire: by the connection's level, a peer first sends a frame that this release would reject.
             Edit.after("OutboundLink", "public void onOpen(Connection opened) {", """
-                    if (opened.level() >= 3) {
+                    if (opened.level() >= 4) {
                         opened.send(org.tallystick.transport.WireFrame.of(out -> out.u8(200)));
                     }"""),
             Edit.after("InboundPeers", "int frameBytes = payload.remaining();", """
-                    if (from.level() >= 3 && frameBytes == 1 && payload.get(payload.position()) == (byte) 200) {
+                    if (from.level() >= 4 && frameBytes == 1 && payload.get(payload.position()) == (byte) 200) {
                         LOG.info("%s{}.", member);
                         return;
                     }""".formatted(GREETED)),
 
-            // On disk: a batch of level 3 has a further byte. The stamp is raised just before the first, so that a
-            // member can go back until then.
+            // On disk: a batch of level 4 has a further byte.
             Edit.after("PackedBatch", "VarLongs.write(out, header.levelAndEpoch());", """
-                    if (header.level() >= 3) {
-                        FolderStamp.raise();
-                        out.u8(3);
+                    if (header.level() >= 4) {
+                        out.u8(4);
                     }"""),
             Edit.after("PackedBatch", "int levelAndEpoch = VarLongs.readUpTo(in, Integer.MAX_VALUE);", """
-                    MalformedException.require(BatchHeader.levelIn(levelAndEpoch) < 3 || in.u8() == 3, "a byte is missing");"""),
-            new Edit("FolderStamp", "private static final int VERSION = 12;", """
-                    private static final int VERSION = 13;
-                    private static volatile int written = 12;
-                    private static volatile Disk claimed;
-
-                    static synchronized void raise() {
-                        if (written < VERSION) {
-                            try {
-                                FolderStamp stamp = read(claimed);
-                                written = VERSION;
-                                stamp.writeTo(claimed);
-                            } catch (IOException e) {
-                                throw new java.io.UncheckedIOException(e);
-                            }
-                        }
-                    }"""),
-            Edit.after("FolderStamp", "RandomGenerator random) throws IOException {", "claimed = disk;"),
-            Edit.after("FolderStamp", "int version = in.u16();", "written = Math.max(written, version);"),
-            new Edit("FolderStamp", ".u16(VERSION)", ".u16(written)"));
+                    MalformedException.require(BatchHeader.levelIn(levelAndEpoch) < 4 || in.u8() == 4, "a byte is missing");"""),
+            new Edit("FolderStamp", "int VERSION = 13;", "int VERSION = 14;"));
 
     private NextReleaseBuild() {}
 

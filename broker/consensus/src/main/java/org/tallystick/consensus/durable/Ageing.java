@@ -10,6 +10,9 @@ import org.tallystick.ledger.log.Retention;
  * <p>A leap lies within one <i>step</i>, from a batch to the next. Every mark is kept longer by a <i>stride</i>. A step that exceeds
  * both that and all earlier steps puts the mark off by the excess, and later steps may then count for as much. So batches that are
  * always late cost the longest step once, and do not slow the ageing.
+ *
+ * <p>A shorter retention has a shorter stride. So from level 3 each mark also remembers its <i>credit</i>: how much of its age may be a
+ * leap, and has counted only because of the stride. Credit that exceeds the present stride puts the mark off.
  */
 public final class Ageing {
     private static final int GAPS_PER_RETENTION = 64;
@@ -21,40 +24,77 @@ public final class Ageing {
     private static final long LONGEST_DELAY_MILLIS = 600_000;
 
     /** The gap before a checkpoint that is taken at its word. */
-    static final Ageing NONE = new Ageing(0, 0, false);
+    static final Ageing NONE = new Ageing(0, 0, 0, Retention.UNLIMITED, false);
 
-    /** The longest step of a usual gap, or the whole of another gap. */
+    /** What a mark remembers of the gaps since it was made. */
+    record Age(long markMillis, long longestStepMillis, long creditMillis) {}
+
+    /** The part of the gap that counts for no mark. */
+    private final long uncountedMillis;
+
+    /** The longest step of the rest. */
     private final long stepMillis;
 
-    private final long strideMillis;
-    private final boolean isUsual;
+    /** The rest, if it is so long that a brief retention would have had checkpoints in it. Any number of leaps can hide there. */
+    private final long unwitnessedMillis;
 
-    private Ageing(long stepMillis, long strideMillis, boolean isUsual) {
+    private final long strideMillis;
+    private final boolean keepsCredit;
+
+    private Ageing(
+            long uncountedMillis, long stepMillis, long unwitnessedMillis, long strideMillis, boolean keepsCredit) {
+        this.uncountedMillis = uncountedMillis;
         this.stepMillis = stepMillis;
+        this.unwitnessedMillis = unwitnessedMillis;
         this.strideMillis = strideMillis;
-        this.isUsual = isUsual;
+        this.keepsCredit = keepsCredit;
     }
 
     /** A gap that no delay explains is a leap or an outage. It counts for nothing, so any number of those do no harm. */
-    static Ageing over(long gapMillis, long longestStepMillis, Retention retention) {
-        if (!needsWitnesses(retention)) {
+    static Ageing over(long gapMillis, long longestStepMillis, Retention retention, boolean keepsCredit) {
+        if (retention.equals(Retention.SHORTEST)) {
             return NONE;
         }
         long usualMillis = longestUsualGapMillis(retention);
+        long strideMillis = strideMillis(retention);
+        long countedMillis;
+        if (gapMillis <= usualMillis) {
+            countedMillis = gapMillis;
+        } else if (gapMillis > usualMillis + LONGEST_DELAY_MILLIS) {
+            countedMillis = 0;
+        } else if (keepsCredit && usualMillis < LONGEST_DELAY_MILLIS) {
+            // Such a leap would gain most of a stride each time. Liars that are late so often lose the lead.
+            countedMillis = Math.min(strideMillis, gapMillis - longestStepMillis);
+        } else {
+            countedMillis = strideMillis;
+        }
         return new Ageing(
-                gapMillis <= usualMillis ? longestStepMillis : gapMillis,
-                gapMillis <= usualMillis + LONGEST_DELAY_MILLIS ? strideMillis(retention) : 0,
-                gapMillis <= usualMillis);
+                gapMillis - countedMillis,
+                Math.min(longestStepMillis, countedMillis),
+                countedMillis > MINUTE_MILLIS + USUAL_DELAY_MILLIS ? countedMillis : 0,
+                strideMillis,
+                keepsCredit);
     }
 
-    /** By how much this gap puts off a mark whose longest step so far was the given one. */
-    long uncountedMillis(long longestStepMillis) {
-        return Math.max(0, stepMillis - (isUsual ? Math.max(strideMillis, longestStepMillis) : strideMillis));
-    }
-
-    /** That mark's longest step from now on. One within the stride need not be remembered. */
-    long longestStepAfter(long longestStepMillis) {
-        return isUsual && stepMillis > strideMillis ? Math.max(longestStepMillis, stepMillis) : longestStepMillis;
+    /** The mark once this gap has passed. */
+    Age after(Age age) {
+        long markMillis = age.markMillis + uncountedMillis;
+        long longestMillis = Math.max(age.longestStepMillis, stepMillis);
+        if (!keepsCredit) {
+            long excessMillis = Math.max(0, stepMillis - Math.max(strideMillis, age.longestStepMillis));
+            return new Age(
+                    markMillis + excessMillis,
+                    excessMillis > 0 ? longestMillis : age.longestStepMillis,
+                    age.creditMillis);
+        }
+        // Unwitnessed gaps add up like one step. Without a bound, no shortening would free a quiet partition's records.
+        long boundMillis = Math.min(strideMillis, strideMillis(Retention.DEFAULT));
+        longestMillis = Math.max(longestMillis, Math.min(age.longestStepMillis + unwitnessedMillis, boundMillis));
+        // Level 2 remembered a step only if it had taken all the credit that there was.
+        long earlierMillis = age.creditMillis > 0 ? age.creditMillis : Math.min(age.longestStepMillis, strideMillis);
+        long wantedMillis = earlierMillis + longestMillis - age.longestStepMillis;
+        long creditMillis = Math.min(wantedMillis, strideMillis);
+        return new Age(markMillis + wantedMillis - creditMillis, longestMillis, creditMillis);
     }
 
     /** What is kept for ever needs no witness, and nor does what a deleted topic has left. */

@@ -50,6 +50,7 @@ public final class LogSummary implements Encodable {
     private static final int LACKS_MARKS = 1;
     private static final int HAS_APPS = 2;
     private static final int HAS_STEPS = 4;
+    private static final int KEEPS_CREDIT = 8;
 
     private final Accumulator history;
 
@@ -78,6 +79,9 @@ public final class LogSummary implements Encodable {
     // Ageing.
     private long steppedMillis;
     private long longestStepMillis;
+
+    /** True if the last batch is of level 3 or later. The next gap then goes by that level's {@link Ageing}. */
+    private boolean keepsCredit;
 
     // The epochs of the last batch and of the last checkpoint. Their governance heights do not tell, as those may have
     // been lost.
@@ -134,6 +138,7 @@ public final class LogSummary implements Encodable {
         copy.checkpointedUnder = checkpointedUnder;
         copy.steppedMillis = steppedMillis;
         copy.longestStepMillis = longestStepMillis;
+        copy.keepsCredit = keepsCredit;
         copy.epoch = epoch;
         copy.checkpointedIn = checkpointedIn;
         copy.rows = rows;
@@ -262,6 +267,7 @@ public final class LogSummary implements Encodable {
             longestStepMillis = longestStepUntil(time);
             steppedMillis = time - lastCheckpointMillis;
         }
+        setLevel(batch.level());
         retainedByApps.addSamples(batch, totalBytes, appAndBytes);
         totalBytes += batch.sizeBytes();
         uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
@@ -278,6 +284,7 @@ public final class LogSummary implements Encodable {
         long time = batch.timeMillis();
         boolean agesInStrides = batch.level() >= FormatLevel.SECOND;
         trimPoints.pass(agesInStrides ? gapUntil(time, checkpoint.retention()) : Ageing.NONE);
+        setLevel(batch.level());
         if (uncoveredBytes > 0) {
             retained.chargeCheckpoint();
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
@@ -299,9 +306,18 @@ public final class LogSummary implements Encodable {
         checkpointedIn = epoch;
     }
 
+    /** A recovery can lose the vote for a level, and a summary of level 2 has no room for credit. */
+    private void setLevel(int level) {
+        if (keepsCredit && level < FormatLevel.THIRD) {
+            trimPoints.forgetCredit();
+        }
+        keepsCredit = level >= FormatLevel.THIRD;
+    }
+
     /** How a next checkpoint with this time ages the marks. */
     private Ageing gapUntil(long timeMillis, Retention retention) {
-        return Ageing.over(timeMillis - lastCheckpointMillis, longestStepUntil(timeMillis), awaitedAge(retention));
+        return Ageing.over(
+                timeMillis - lastCheckpointMillis, longestStepUntil(timeMillis), awaitedAge(retention), keepsCredit);
     }
 
     private long longestStepUntil(long timeMillis) {
@@ -514,15 +530,16 @@ public final class LogSummary implements Encodable {
         summary.lastRemoval = RowRemoval.read(in);
         int flags = in.u8();
         MalformedException.require(
-                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS), "a log's summary has an unknown flag");
+                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | KEEPS_CREDIT), "a log's summary has an unknown flag");
         summary.lacksMarks = (flags & LACKS_MARKS) != 0;
+        summary.keepsCredit = (flags & KEEPS_CREDIT) != 0;
         if ((flags & HAS_APPS) != 0) {
             summary.retainedByApps = RetainedBytes.read(in, ByteReader::i64);
         }
         if ((flags & HAS_STEPS) != 0) {
             summary.steppedMillis = in.i64();
             summary.longestStepMillis = in.u64();
-            summary.trimPoints.readSteps(in);
+            summary.trimPoints.readSteps(in, summary.keepsCredit);
         }
         return summary;
     }
@@ -543,13 +560,14 @@ public final class LogSummary implements Encodable {
                 .put(lastRemoval)
                 .u8((lacksMarks ? LACKS_MARKS : 0)
                         | (retainedByApps.isEmpty() ? 0 : HAS_APPS)
-                        | (hasSteps ? HAS_STEPS : 0));
+                        | (hasSteps ? HAS_STEPS : 0)
+                        | (keepsCredit ? KEEPS_CREDIT : 0));
         if (!retainedByApps.isEmpty()) {
             retainedByApps.write(out, out::i64);
         }
         if (hasSteps) {
             out.i64(steppedMillis).i64(longestStepMillis);
-            trimPoints.writeSteps(out);
+            trimPoints.writeSteps(out, keepsCredit);
         }
     }
 

@@ -14,7 +14,8 @@ import org.tallystick.ledger.log.Snapshot;
 final class TrimPoints implements Encodable {
     private static final int MAX_MARKS = 1 << 16;
     private static final int LONGEST_STEP_AT = Long.BYTES + Snapshot.BYTES;
-    private static final int MARK_BYTES = LONGEST_STEP_AT + Long.BYTES;
+    private static final int CREDIT_AT = LONGEST_STEP_AT + Long.BYTES;
+    private static final int MARK_BYTES = CREDIT_AT + Long.BYTES;
     private static final int SPARE_MARKS = 4;
 
     // Where some of a snapshot's fields lie in its byte form.
@@ -22,7 +23,7 @@ final class TrimPoints implements Encodable {
     private static final int NEXT_OFFSET_AT = 12;
     private static final int TOTAL_BYTES_AT = 68;
 
-    /** The trim point's snapshot, and then each mark's time, snapshot and longest step. */
+    /** The trim point's snapshot, and then each mark's time, snapshot, longest step and credit. */
     private byte[] bytes;
 
     private int count;
@@ -85,8 +86,7 @@ final class TrimPoints implements Encodable {
         if (bytes.length < placeOf(count + 1)) {
             bytes = Arrays.copyOf(bytes, placeOf(2 * count + SPARE_MARKS));
         }
-        BigEndian.putLong(bytes, placeOf(count), timeMillis);
-        BigEndian.putLong(bytes, placeOf(count) + LONGEST_STEP_AT, 0);
+        setAge(count, new Ageing.Age(timeMillis, 0, 0));
         put(snapshot, placeOf(count++) + Long.BYTES);
     }
 
@@ -94,15 +94,34 @@ final class TrimPoints implements Encodable {
         return BigEndian.getLong(bytes, placeOf(mark) + LONGEST_STEP_AT);
     }
 
+    private long creditMillis(int mark) {
+        return BigEndian.getLong(bytes, placeOf(mark) + CREDIT_AT);
+    }
+
+    private Ageing.Age age(int mark) {
+        return new Ageing.Age(timeMillis(mark), longestStepMillis(mark), creditMillis(mark));
+    }
+
+    private void setAge(int mark, Ageing.Age age) {
+        BigEndian.putLong(bytes, placeOf(mark), age.markMillis());
+        BigEndian.putLong(bytes, placeOf(mark) + LONGEST_STEP_AT, age.longestStepMillis());
+        BigEndian.putLong(bytes, placeOf(mark) + CREDIT_AT, age.creditMillis());
+    }
+
     /** The mark's time once it has been put off by what does not count of that gap. */
     long timeMillisAfter(int mark, Ageing gap) {
-        return timeMillis(mark) + gap.uncountedMillis(longestStepMillis(mark));
+        return gap.after(age(mark)).markMillis();
     }
 
     void pass(Ageing gap) {
         for (int mark = 0; mark < count; mark++) {
-            BigEndian.putLong(bytes, placeOf(mark), timeMillisAfter(mark, gap));
-            BigEndian.putLong(bytes, placeOf(mark) + LONGEST_STEP_AT, gap.longestStepAfter(longestStepMillis(mark)));
+            setAge(mark, gap.after(age(mark)));
+        }
+    }
+
+    void forgetCredit() {
+        for (int mark = 0; mark < count; mark++) {
+            BigEndian.putLong(bytes, placeOf(mark) + CREDIT_AT, 0);
         }
     }
 
@@ -111,15 +130,18 @@ final class TrimPoints implements Encodable {
         return count > 0 && longestStepMillis(0) > 0;
     }
 
-    void readSteps(ByteReader in) {
+    void readSteps(ByteReader in, boolean withCredit) {
         for (int mark = 0; mark < count; mark++) {
-            BigEndian.putLong(bytes, placeOf(mark) + LONGEST_STEP_AT, in.u64());
+            setAge(mark, new Ageing.Age(timeMillis(mark), in.u64(), withCredit ? in.u64() : 0));
         }
     }
 
-    void writeSteps(ByteWriter out) {
+    void writeSteps(ByteWriter out, boolean withCredit) {
         for (int mark = 0; mark < count; mark++) {
             out.i64(longestStepMillis(mark));
+            if (withCredit) {
+                out.i64(creditMillis(mark));
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
@@ -49,6 +50,7 @@ class LogSummaryTest {
     private ChainHead head = GENESIS;
     private long now = 1_800_000_000_000L;
     private boolean putsOffTrims;
+    private int level = FormatLevel.LATEST;
 
     @Test
     void aPartitionThatWasNeverWrittenNeedsNoCheckpoint() {
@@ -346,6 +348,56 @@ class LogSummaryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "30, 1, 3600, true",
+        "30, 1, 3600, false",
+        "30, 5, 3600, true",
+        "30, 1, 110, true",
+        "0, 1, 31000000, true",
+        "0, 3, 3600, false"
+    })
+    void leapsThatCountedUnderALongRetentionDoNotCutAShorterOne(
+            long days, int leaps, long leapSeconds, boolean isBusy) {
+        assertThat(secondsKeptIfCutTo20Minutes(days, leaps, leapSeconds, isBusy))
+                .isBetween(1200L, 2100L);
+    }
+
+    @Test
+    void aLogOfLevelTwoIsStillJudgedAsItsVotersJudgedIt() {
+        level = FormatLevel.SECOND;
+
+        assertThat(secondsKeptIfCutTo20Minutes(30, 1, 3600, true)).isLessThan(300);
+    }
+
+    private long secondsKeptIfCutTo20Minutes(long days, int leaps, long leapSeconds, boolean isBusy) {
+        retention = days == 0 ? Retention.FOREVER : new Retention(days * 86_400 * SECOND, Retention.UNLIMITED);
+        return secondsKeptAfter(leaps, leapSeconds, isBusy, new Retention(1200 * SECOND, Retention.UNLIMITED));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void leapsThatPassForLateCheckpointsDoNotAddUp(boolean isBusy) {
+        retention = new Retention(3600 * SECOND, Retention.UNLIMITED);
+
+        assertThat(secondsKeptAfter(10, 600, isBusy, retention)).isBetween(3600L, 4600L);
+    }
+
+    /** The true age at which the first record goes. */
+    private long secondsKeptAfter(int leaps, long leapSeconds, boolean isBusy, Retention afterwards) {
+        passSecond(true);
+        long loggedAt = now;
+        for (int leap = 0; leap <= leaps; leap++) {
+            IntStream.range(0, 66).forEach(second -> passSecond(isBusy || second == 0));
+            now += leap < leaps ? leapSeconds * SECOND : 0;
+        }
+        retention = afterwards;
+        for (int second = 0; second < 10_000 && summary.start().height() == 0; second++) {
+            passSecond(isBusy && second % 10 == 0);
+        }
+        return (now - loggedAt) / SECOND - leaps * leapSeconds;
+    }
+
     private void passSecond(boolean withRecord) {
         now += SECOND;
         if (withRecord) {
@@ -386,7 +438,8 @@ class LogSummaryTest {
         add(Batch.checkpointAfter(head, 0, 0, now, 1, putsOffTrims ? due.keepingRecordsAfter(summary.start()) : due));
     }
 
-    private void add(Batch batch) {
+    private void add(Batch latest) {
+        Batch batch = latest.atLevel(level);
         assertThat(batch.encode()).hasSize(batch.sizeBytes());
         summary.add(batch);
         batches.add(batch);

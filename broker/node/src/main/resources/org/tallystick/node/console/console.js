@@ -357,7 +357,7 @@ firstSequence:e.u64()}}function Lf(e){let t=e.position;return{path:Dn(e),signatu
 hash(),encodedHeader:e.since(t),authorship:Lf(e)}}function Xd(e){let t=e.position,n=kf(e),o=e.since(t),r=Lf(e),s=e.bytes();A(s.length<=El+4,"a slice is too large");let i=[],l=new Ze(s);do A(i.length<jd,
 "a slice has too many records"),i.push(l.bytes());while(!l.isAtEnd());let c=vl(i.map(p=>qt(p))),f=Mt(o,mn(i.length),c);return{...n,count:i.length,recordsRoot:c,encodedHeader:f,authorship:r,records:i}}
 function Sl(e,t){return qt(Ct(t),it(st.slice,e.encodedHeader,e.authorship.encoded))}function ks(e,t){let{path:n,signature:o}=e.authorship,r=gn("request",t,mn(n.size),Vt(n,qt(e.encodedHeader)));return rn(
-e.signingKey,r,o)}var Bf=2;function Jd(e){let t=e.u32(),n=t>>>24;return A(n!==1,"level 1 must be written as 0"),A(n<=Bf,`a batch is of format level ${n}, and this release reads levels up to ${Bf}`),t&
+e.signingKey,r,o)}var Bf=3;function Jd(e){let t=e.u32(),n=t>>>24;return A(n!==1,"level 1 must be written as 0"),A(n<=Bf,`a batch is of format level ${n}, and this release reads levels up to ${Bf}`),t&
 16777215}function Ar(e){let t=e.position;return{group:e.u16(),epoch:Jd(e),partition:e.u32(),height:e.u64(),firstOffset:e.u64(),recordCount:e.u32(),sliceCount:e.u16(),timeMillis:e.u64(),governanceHeight:e.
 u64(),slicesRoot:e.hash(),parent:e.hash(),hash:it(st.header,e.since(t))}}var Tl=e=>e.firstOffset+BigInt(e.recordCount);function $o(e){e.slice(1).forEach((t,n)=>{let o=e[n];A(ue(t.parent,o.hash)&&t.partition===
 o.partition&&t.height===o.height+1n&&t.firstOffset===Tl(o)&&t.timeMillis>=o.timeMillis&&t.governanceHeight>=o.governanceHeight,`the batch at height ${t.height} does not follow the one before it`)})}function Ls(e){

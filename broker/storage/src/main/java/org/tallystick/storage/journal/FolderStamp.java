@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
@@ -20,7 +21,8 @@ import org.tallystick.storage.device.StorageException;
  */
 public record FolderStamp(Digest exchange, int group, int member, long salt) {
     public static final String FILE = "stamp";
-    private static final int VERSION = 12;
+    /** That of a folder with a batch of the latest level. Each level has its own. */
+    private static final int VERSION = 13;
 
     /** That of level 1. Its files are read as they are, and the new stamp keeps the release that wrote them from misreading later ones. */
     private static final int OLDEST_VERSION = 11;
@@ -35,12 +37,27 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
             return create(
                     disk, new FolderStamp(seat.roster().exchange(), seat.groupId(), seat.member(), random.nextLong()));
         }
-        FolderStamp stamp = read(disk);
+        byte[] bytes = bytesOn(disk);
+        FolderStamp stamp = read(disk, bytes);
         stamp.requireOwner(disk, seat);
-        if (!Arrays.equals(bytesOn(disk), stamp.encode())) {
-            stamp.writeTo(disk);
-        }
+        stamp.raiseFor(FormatLevel.SECOND, disk, bytes);
         return stamp;
+    }
+
+    /** Call it before the first batch of a level is stored. Until then the release before that level can still open the folder. */
+    public void raiseFor(int level, Disk disk) throws IOException {
+        raiseFor(level, disk, bytesOn(disk));
+    }
+
+    private void raiseFor(int level, Disk disk, byte[] bytes) throws IOException {
+        int version = Math.max(soundCopyIn(bytes, disk).u16(), versionFor(level));
+        if (!Arrays.equals(bytes, encode(version))) {
+            writeTo(disk, version);
+        }
+    }
+
+    private static int versionFor(int level) {
+        return OLDEST_VERSION + level - FormatLevel.FIRST;
     }
 
     private static byte[] bytesOn(Disk disk) throws IOException {
@@ -49,19 +66,26 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
 
     /** Whether no later release than that of level 1 has opened the folder. */
     public static boolean isOfLevelOne(Disk disk) throws IOException {
-        byte[] bytes = bytesOn(disk);
-        int from = Checksums.holds(bytes, 0, USED_BYTES) ? 0 : COPY_BYTES;
-        return new ByteReader(ByteBuffer.wrap(bytes, from + Long.BYTES, Short.BYTES)).u16() == OLDEST_VERSION;
+        return soundCopyIn(bytesOn(disk), disk).u16() == OLDEST_VERSION;
     }
 
-    /** Whoever's it is. */
-    public static FolderStamp read(Disk disk) throws IOException {
-        byte[] bytes = bytesOn(disk);
+    /** From its version on. */
+    private static ByteReader soundCopyIn(byte[] bytes, Disk disk) {
         int from = Checksums.holds(bytes, 0, USED_BYTES) ? 0 : COPY_BYTES;
         var in = new ByteReader(ByteBuffer.wrap(bytes, from, USED_BYTES));
         if (!Checksums.holds(bytes, from, from + USED_BYTES) || in.i64() != MAGIC) {
             throw unknownOwner(disk, "is damaged");
         }
+        return in;
+    }
+
+    /** Whoever's it is. */
+    public static FolderStamp read(Disk disk) throws IOException {
+        return read(disk, bytesOn(disk));
+    }
+
+    private static FolderStamp read(Disk disk, byte[] bytes) {
+        ByteReader in = soundCopyIn(bytes, disk);
         int version = in.u16();
         if (version < OLDEST_VERSION || version > VERSION) {
             throw new StorageException("""
@@ -81,7 +105,7 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
         if (segments.isEmpty()) {
             disk.create(Segments.name(0));
         }
-        stamp.writeTo(disk);
+        stamp.writeTo(disk, VERSION);
         return stamp;
     }
 
@@ -110,12 +134,12 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
                 """.formatted(disk.describe(FILE), problem));
     }
 
-    private void writeTo(Disk disk) throws IOException {
+    private void writeTo(Disk disk, int version) throws IOException {
         String draft = FILE + ".new";
         if (!disk.list().contains(draft)) {
             disk.create(draft);
         }
-        disk.write(draft, 0, ByteBuffer.wrap(encode()));
+        disk.write(draft, 0, ByteBuffer.wrap(encode(version)));
         disk.sync(draft);
         disk.syncFolder();
         disk.rename(draft, FILE);
@@ -123,10 +147,10 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
     }
 
     /** Two copies, in separate blocks, because the whole journal depends on the salt. */
-    private byte[] encode() {
+    private byte[] encode(int version) {
         var copy = new ByteWriter()
                 .i64(MAGIC)
-                .u16(VERSION)
+                .u16(version)
                 .put(exchange)
                 .u16(group)
                 .u8(member)

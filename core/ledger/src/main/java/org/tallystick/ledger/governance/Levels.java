@@ -10,8 +10,8 @@ final class Levels {
     /** By the height whose batch brought each in. */
     private final NavigableMap<Long, Integer> since = new TreeMap<>();
 
-    /** An empty log has no past, so it begins at the lowest level at which a batch can still be made. */
-    private int present = FormatLevel.SECOND;
+    /** An empty log has no past, so it begins at the latest level. */
+    private int present = FormatLevel.LATEST;
 
     private long presentSince = Long.MIN_VALUE;
     private int votedIn;

@@ -120,7 +120,7 @@ public final class Batch implements Encodable, BatchOutline {
             ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, Contents contents) {
         var header = new BatchHeader(
                 group,
-                FormatLevel.SECOND,
+                FormatLevel.LATEST,
                 epoch,
                 parent.partition(),
                 parent.height() + 1,

@@ -11,8 +11,11 @@ public final class FormatLevel {
     /** It needs no vote: a node that does not know it cannot connect to one that does. */
     public static final int SECOND = 2;
 
-    /** The highest that this release knows. */
-    public static final int LATEST = SECOND;
+    /** It has the layouts of the second, and mends some of its rules. The members vote it in. */
+    public static final int THIRD = 3;
+
+    /** The highest that this release knows, at which a new exchange begins. */
+    public static final int LATEST = THIRD;
 
     /** The highest that a header has room for. */
     public static final int MAX = 127;

@@ -1,7 +1,7 @@
 package org.tallystick.ledger.governance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tallystick.ledger.governance.TestGovernance.MEMBERS;
+import static org.tallystick.ledger.governance.ScriptedGovernance.MEMBERS;
 
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
@@ -22,7 +22,7 @@ class ForgedRecordsTest {
     private static final int CHANGES = 400;
     private static final int RECORDS = 200;
 
-    private final TestGovernance log = new TestGovernance();
+    private final ScriptedGovernance log = new ScriptedGovernance();
     private final SigningKey forger = SigningKey.generate(log.random);
 
     /** The measure is this thread's processor time beside that of a signature's check, so a busy machine does not change it. */

@@ -50,8 +50,8 @@ class OldFoldersTest {
             sample.tally("proposal approve 3 --authority south-port/authority.key --roster roster.json")
                     .succeeded();
             assertThat(sample.tally("limit list").succeeded().out()).containsPattern("topics .*77");
-            sample.tally("propose level 3 --authority customs/authority.key --roster roster.json")
-                    .failedSaying("knows format levels up to 2");
+            sample.tally("propose level 4 --authority customs/authority.key --roster roster.json")
+                    .failedSaying("knows format levels up to 3");
         });
     }
 

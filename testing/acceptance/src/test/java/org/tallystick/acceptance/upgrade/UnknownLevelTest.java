@@ -15,6 +15,7 @@ import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.SetLevel;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.NodeMain;
 import org.tallystick.node.local.ExchangeFolder;
@@ -32,24 +33,28 @@ class UnknownLevelTest {
                     processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new));
             ExchangeFolder files = sample.exchange.folder();
             Digest exchange = files.roster().exchange();
-            var motion = new Motion(0, 1, Retention.UNLIMITED, "", List.of(new SetLevel(3, true)));
-
             try (var client = TallyClient.connect(files.profileFile(), ClientOptions.DEFAULT)) {
-                client.governance()
-                        .submit(OpenMotion.sign(exchange, files.authority(0), motion))
-                        .join();
-                client.governance()
-                        .submit(MotionVote.sign(exchange, files.authority(1), motion.digest(), 1, true))
-                        .join();
-                var _ = client.governance()
-                        .submit(MotionVote.sign(exchange, files.authority(2), motion.digest(), 2, true));
+                for (int level = FormatLevel.THIRD; level <= FormatLevel.LATEST + 1; level++) {
+                    var motion = new Motion(0, level, Retention.UNLIMITED, "", List.of(new SetLevel(level, true)));
+                    client.governance()
+                            .submit(OpenMotion.sign(exchange, files.authority(0), motion))
+                            .join();
+                    client.governance()
+                            .submit(MotionVote.sign(exchange, files.authority(1), motion.digest(), 1, true))
+                            .join();
+                    var last = client.governance()
+                            .submit(MotionVote.sign(exchange, files.authority(2), motion.digest(), 2, true));
+                    if (level <= FormatLevel.LATEST) {
+                        last.join();
+                    }
+                }
 
                 // A node that stops may take the certificate with it, and no upgraded peer is here to show it to the
                 // rest.
                 var first = (Process) anyExit.get(2, TimeUnit.MINUTES);
                 assertThat(first.exitValue()).isEqualTo(NodeMain.EXIT_MISCONFIGURED);
                 assertThat(sample.exchange.node(processes.indexOf(first)).log())
-                        .contains("the members voted in format level 3")
+                        .contains("the members voted in format level 4")
                         .doesNotContain("\tat ");
             }
         }

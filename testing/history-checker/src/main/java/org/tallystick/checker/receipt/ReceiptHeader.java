@@ -36,7 +36,7 @@ record ReceiptHeader(
     /** Its top byte is the format level, where level 1 is written as 0. */
     private static int readEpoch(WireInput in) throws InvalidReceiptException {
         int level = in.u8();
-        if (level != 0 && level != 2) {
+        if (level != 0 && level != 2 && level != 3) {
             throw new InvalidReceiptException("a batch is of a format level that the checker cannot read");
         }
         return in.u8() << 16 | in.u16();

@@ -28,7 +28,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 
 /** A governance log of four members, whose records a test writes. */
-final class TestGovernance {
+final class ScriptedGovernance {
     static final int MEMBERS = 4;
 
     final Random random = new Random(1);
