@@ -99,8 +99,8 @@ class OldFilesTest {
             files.add("later." + kind);
             Files.writeString(folder.resolve(files.getLast()), "tallystick-" + kind + "-12\nwho knows");
         }
-        files.add("level-3.receipt");
-        Files.write(folder.resolve(files.getLast()), receiptOfLevelThree());
+        files.add("level-4.receipt");
+        Files.write(folder.resolve(files.getLast()), receiptOfLevelFour());
 
         for (String file : files) {
             assertBothSayUnreadable("roster-harbour-0.json", file);
@@ -117,12 +117,12 @@ class OldFilesTest {
         }
     }
 
-    private static byte[] receiptOfLevelThree() throws IOException {
+    private static byte[] receiptOfLevelFour() throws IOException {
         byte[] file = Files.readAllBytes(TallyProcess.ROOT.resolve("docs/vectors/receipts/plain.receipt"));
         byte[] header = Receipt.decode(file).proof().batch().header().encode();
         file[
                 new String(file, StandardCharsets.ISO_8859_1).indexOf(new String(header, StandardCharsets.ISO_8859_1))
-                        + 2] = 3;
+                        + 2] = 4;
         return file;
     }
 }

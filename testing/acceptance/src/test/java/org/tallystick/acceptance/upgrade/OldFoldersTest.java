@@ -51,7 +51,7 @@ class OldFoldersTest {
                     .succeeded();
             assertThat(sample.tally("limit list").succeeded().out()).containsPattern("topics .*77");
             sample.tally("propose level 4 --authority customs/authority.key --roster roster.json")
-                    .failedSaying("knows format levels up to 3");
+                    .failedSaying("at level 2, and can go only to level 3");
         });
     }
 
@@ -238,7 +238,7 @@ class OldFoldersTest {
                 .isEqualTo(releases(0, held));
         assertThat(sample.tally("status").succeeded().out())
                 .containsPattern("RELEASE +LEVEL")
-                .containsPattern("(?m)^customs .* [0-9]\\S+ +2 *$")
+                .containsPattern("(?m)^customs .* [0-9]\\S+ +2 \\(ready for 3\\) *$")
                 .doesNotContain("MISBEHAVED");
         sample.tally("export " + RELEASES + " --partition 0 --out both-levels.export")
                 .succeeded();

@@ -26,6 +26,10 @@ class UnknownLevelTest {
     void aNodeStopsWithAnExitCodeThatAsksForNoRestartAndSaysWhy(@TempDir Path folder) throws Exception {
         try (var sample = new OldSample(1, "clean", folder)) {
             sample.exchange.startAll();
+            for (int node = 0; node < sample.exchange.nodes().size(); node++) {
+                sample.exchange.await(
+                        node, "at level 2", status -> status.counters().getOrDefault("format.level", 0L) == 2);
+            }
             List<Process> processes = sample.exchange.nodes().stream()
                     .map(node -> node.process().orElseThrow())
                     .toList();
@@ -46,6 +50,8 @@ class UnknownLevelTest {
                             .submit(MotionVote.sign(exchange, files.authority(2), motion.digest(), 2, true));
                     if (level <= FormatLevel.LATEST) {
                         last.join();
+                        sample.tally("propose level 4 --authority customs/authority.key --roster roster.json")
+                                .failedSaying("knows format levels up to 3");
                     }
                 }
 
