@@ -324,6 +324,14 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-hist-201](bug-hist-201.md) | HIST-201: a standby whose clock was ahead logged records twice |
 | [bug-gw-206](bug-gw-206.md) | GW-206: a replaced gateway woke and logged stale records |
 | [bug-gw-210](bug-gw-210.md) | GW-210: a standby that was cut off held up new clients |
+| [bug-kc-6](bug-kc-6.md) | KC-6: a stalled MirrorMaker passed for one that had finished |
+| [bug-kc-7](bug-kc-7.md) | KC-7: frameworks copied encrypted records into plain topics |
+| [bug-kc-2](bug-kc-2.md) | KC-2: a retry after 15 minutes was logged twice |
+| [bug-spec-8](bug-spec-8.md) | SPEC-8: a record with over 1,024 headers jammed its partition |
+| [bug-gw-208](bug-gw-208.md) | GW-208: two keys of one app took the claim from each other in one gateway |
+| [bug-gw-205](bug-gw-205.md) | GW-205: timestamps of encrypted records lay in the clear |
+| [bug-gw-204](bug-gw-204.md) | GW-204: with logins, nobody took over from a holder that was cut off |
+| [bug-gw-201](bug-gw-201.md) | GW-201: kafka-python and aiokafka never failed over |
 | [bug-spec-6](bug-spec-6.md) | SPEC-6: in an outage, the list of all topics was empty |
 | [bug-out-4](bug-out-4.md) | OUT-4: a pattern for a member's topics also read the gateway's own records |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -495,15 +503,15 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 
 | Page | What went wrong |
 |---|---|
-| [bug-conn-301](bug-conn-301.md) | CONN-301: when a second team follows from-kafka.md, the first team's copy stops and both topics are doubled |
-| [bug-conn-302](bug-conn-302.md) | CONN-302: the guide's MirrorMaker logs aborted transactions as real records |
-| [bug-conn-303](bug-conn-303.md) | CONN-303: the copy of a compressed topic drops most of its records at once |
+| [bug-conn-301](bug-conn-301.md) | CONN-301: a second team's MirrorMaker stopped the first one's copy, and doubled both |
+| [bug-conn-302](bug-conn-302.md) | CONN-302: the guide's MirrorMaker copied aborted transactions |
+| [bug-conn-303](bug-conn-303.md) | CONN-303: the copy of a compressed topic dropped most of its records |
 | [bug-conn-304](bug-conn-304.md) | CONN-304: `tally subscribe --idle` exits 0 in the middle of a backlog |
-| [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker puts the gateway's password in the clear on every rival's disk |
+| [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker put the gateway's password on every member's disk |
 | [bug-conn-306](bug-conn-306.md) | CONN-306: `client.topic` goes on naming a reader that has been removed |
 | [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group silently skips an added partition's records if group 0 is down when it starts |
 | [bug-conn-308](bug-conn-308.md) | CONN-308: a save goes on after `close`, and undoes its successor's confirmed save |
-| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
+| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that was not UTF-8 was altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeds for a deleted topic |
 | [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` takes an outage for the end of the log |
 | [bug-ops-302](bug-ops-302.md) | OPS-302: after a recovery with a loss, `tally lag` says 0 for a group that has stopped |

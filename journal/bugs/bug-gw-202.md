@@ -6,8 +6,8 @@
 
 **Fix.** `SoleBatches` keeps a checksum of each producer's last ten batches in a topic that can trim soon, and notes whether each is the only one that can lie under its numbers. Any other batch under trimmed numbers gets `UNKNOWN_SERVER_ERROR`. librdkafka fails it and goes on in a new epoch. `OUT_OF_ORDER_SEQUENCE_NUMBER` would stop that client for good, and would tell the Java client that the batch is certainly not logged.
 
-A new gateway has no checksums. It still acknowledges the Java client's retry, because that client keeps its numbers whatever the metadata says. Storing a checksum before each send was rejected, since every batch would then wait for a write.
+A new gateway has no checksums, so it acknowledges no such batch. The first fix still trusted the Java client, which keeps its numbers whatever the metadata says. But any client can give that name, and a name proves nothing about records. Storing a checksum before each send was rejected, since every batch would then wait for a write.
 
-**Cost.** A true retry of librdkafka fails with an unknown outcome if a takeover and a trim both come between its tries. A producer takes about 500 bytes more in each partition that can trim soon.
+**Cost.** A true retry fails with an unknown outcome if a takeover and a trim both come between its tries. A producer takes about 500 bytes more in each partition that can trim soon.
 
-**Test.** `RetriesAndTakeoversTest.newRecordsUnderTrimmedNumbersAreNotAcknowledgedThoughARetryIs` and `norDoesASuccessorAcknowledgeThem`.
+**Test.** `RetriesAndTakeoversTest.newRecordsUnderTrimmedNumbersAreNotAcknowledgedThoughARetryIs`, `norDoesASuccessorAcknowledgeThem` and `notEvenForAClientThatCallsItselfJavas`.

@@ -6,8 +6,10 @@
 
 **Fix.** `KnownTopics` now holds the copies. Every request for metadata waits for a look at the governance log that began after it, and that a quorum has answered. Only such a look can lower a count. The gateway also looks every 2 s, so an outage finds no old copy. After 1.5 s without a quorum, the gateway that leads answers from its copy, and any other answers `LEADER_NOT_AVAILABLE` and ends the connection. A partition beyond an unconfirmed count gets `NOT_LEADER_OR_FOLLOWER`, and is no longer called unknown.
 
+That left a holder which missed a growth, because it was cut off from group 0 or that group had just halted. So a probe now also tells the governance height of the last growth that a gateway has seen. Without a quorum, a gateway waits for fresh probes, and gives no count if a peer has reported a later growth, even a peer that has died since. A standby that has seen more than the holder answers in its place.
+
 Two simpler fixes were rejected. To note the time of a refresh when it succeeds still lets a standby lag by five seconds. To answer `LEADER_NOT_AVAILABLE` everywhere without a quorum would stop readers in an outage, and all groups while group 0 is down.
 
-**Cost.** Metadata takes a round trip to the members, which requests share, and each app asks once more every 2 s. One case is left. If group 0 halts within 2 s of a growth that only a standby has seen, and no member of it can be reached, the holder gives the earlier count until one can. [No record is lost](bug-gw-202.md) by that.
+**Cost.** Metadata takes a round trip to the members, which requests share, and each app asks once more every 2 s. Without a quorum it takes up to 0.4 s more in a cluster. A gateway that hears from neither group 0 nor a peer cannot tell a growth from an outage of that group, in which readers and the other groups must go on. It gives the count that it last saw, as a native client uses it. [No record is lost](bug-gw-202.md) by that.
 
-**Test.** `TopicsAsToldTest`, whose first two tests fail without the fix.
+**Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`.

@@ -6,8 +6,12 @@
 
 **Fix.** `ClaimCheck` holds such a batch until the claim is confirmed. In a cluster that takes a look which began after the batch came, because a standby takes over before the holder's four seconds have run out. A batch whose connection has closed is dropped too, unless it wants no answer.
 
-If another group of nodes holds the claim, an outage there must not stop the batch. It then waits for a second, and is sent unless the claim is lost, its connection has closed, or the claim has lapsed while a peer serves.
+If another group of nodes holds the claim, an outage there must not stop the batch. It then waits for a second, and is sent unless the claim is lost, its connection has closed, or the claim has lapsed while a peer serves. Once the claim has lapsed, batches share one such wait.
 
-**Cost.** In a cluster such a batch takes one more round trip, which batches share. A batch that had been handed to the library before the fault cannot be withdrawn, and can still be logged late.
+No check in the gateway can stop a batch that its library already holds, or that lies in the network. So the members stop it. `PlainPublisher` sends under one named ID, in a session that follows from the certified time of the takeover. Once the successor has logged a batch in a partition, no slice of an earlier session can follow there.
 
-**Test.** `RetriesAndTakeoversTest.aReplacedGatewayDoesNotLogWhatLayInItsSockets`.
+An app-wide ID was tried, which would also fence a holder with other keys. `RegisterBudgetsTest` showed that it escapes the credential's budget. Expiring IDs were rejected too. A successor could not tell under which of two its predecessor had last sent to a partition, and a renewal would need the claim's group.
+
+**Cost.** In a cluster such a batch takes one more round trip, which batches share. An app keeps one row in each partition, and a gateway's first batch there takes a further round trip. A batch that has timed out can still be logged where its successor has logged none, as any send with an unknown outcome can.
+
+**Test.** `RetriesAndTakeoversTest.aReplacedGatewayDoesNotLogWhatLayInItsSockets` and `norWhatWasOnItsWayWhenItWasCutOff`.

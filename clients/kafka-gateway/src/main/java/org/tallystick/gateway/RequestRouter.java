@@ -41,9 +41,11 @@ import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.KnownTopics;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
+import org.tallystick.ledger.roster.Address;
 
 /** Sends each request of one connection to the part that answers it. */
 final class RequestRouter implements RequestHandler {
@@ -106,8 +108,9 @@ final class RequestRouter implements RequestHandler {
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> describeTopics(metadata, software);
-            case DescribeClusterRequest _ -> clusterFor(software).thenApply(shown -> shown.describe(app));
-            case FindCoordinatorRequest find -> clusterFor(software).thenApply(shown -> shown.coordinator(find));
+            case DescribeClusterRequest _ -> clusterFor(software, request).thenApply(shown -> shown.describe(app));
+            case FindCoordinatorRequest find ->
+                clusterFor(software, request).thenApply(shown -> shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
             case CreatePartitionsRequest grow -> PartitionAdmin.grow(app, grow);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
@@ -137,24 +140,14 @@ final class RequestRouter implements RequestHandler {
         return shared.coordinator.recheck(answer);
     }
 
-    /** Without a quorum only the gateway that leads gives counts of partitions, so that no client gets a lower one from another. */
     private CompletableFuture<MetadataResponseData> describeTopics(MetadataRequest request, ClientSoftware software) {
         GatewayApp app = shared.app;
         return app.topics()
                 .confirm()
-                .thenCompose(isConfirmed -> clusterFor(software).thenCompose(shown -> {
-                    if (!isConfirmed && !shown.isLedBy(peers.own())) {
-                        // Clients would keep asking the gateway to which they are connected.
-                        inflow.hangUp();
-                        return request.isAllTopics()
-                                ? CompletableFuture.<MetadataResponseData>failedFuture(KafkaErrors.timedOut())
-                                : CompletableFuture.completedFuture(shown.withoutPartitions(app, request));
-                    }
-                    return shared.newTopics
-                            .createMissing(request, memory.user())
-                            .thenCompose(_ -> shown.metadata(app, request))
-                            .thenApply(this::inTheClientsOrder);
-                }))
+                .thenCompose(isConfirmed -> clusterFor(software, request)
+                        .thenCompose(shown -> mayCount(isConfirmed, shown)
+                                .thenCompose(mayCount ->
+                                        mayCount ? withCounts(shown, request) : withoutCounts(shown, request))))
                 .whenComplete((_, error) -> {
                     if (error != null && request.isAllTopics()) {
                         // Such an answer has no place for an error, and would say that there are no topics.
@@ -163,11 +156,41 @@ final class RequestRouter implements RequestHandler {
                 });
     }
 
-    private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software) {
+    private CompletableFuture<Boolean> mayCount(boolean isConfirmed, ClusterMetadata shown) {
+        return isConfirmed || !knowsBest(shown)
+                ? CompletableFuture.completedFuture(isConfirmed)
+                : peers.whenProbedAgain().thenApply(_ -> knowsBest(shown));
+    }
+
+    /** P2: without a quorum, counts of partitions come from the gateway that leads, unless another has seen more. So none falls. */
+    private boolean knowsBest(ClusterMetadata shown) {
+        KnownTopics.Sight own = shared.app.topics().sight();
+        Address leader = shown.leadersAddress();
+        return !peers.sights().isAnyBeyond(own)
+                && (leader.equals(peers.own()) || peers.sights().isBehind(leader, own));
+    }
+
+    private CompletableFuture<MetadataResponseData> withCounts(ClusterMetadata shown, MetadataRequest request) {
+        return shared.newTopics
+                .createMissing(request, memory.user())
+                .thenCompose(_ -> shown.metadata(shared.app, request))
+                .thenApply(this::inTheClientsOrder);
+    }
+
+    private CompletableFuture<MetadataResponseData> withoutCounts(ClusterMetadata shown, MetadataRequest request) {
+        // Clients would keep asking the gateway to which they are connected.
+        inflow.hangUp();
+        return request.isAllTopics()
+                ? CompletableFuture.failedFuture(KafkaErrors.timedOut())
+                : CompletableFuture.completedFuture(shown.withoutPartitions(shared.app, request));
+    }
+
+    private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software, AbstractRequest request) {
         return shared.claim
                 .locate()
                 .thenApply(holder -> ClusterMetadata.shownTo(
                         software,
+                        request,
                         holder,
                         Stream.concat(Stream.of(peers.own()), peers.listed().stream())
                                 .toList()));

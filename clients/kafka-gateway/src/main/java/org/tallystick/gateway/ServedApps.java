@@ -1,6 +1,7 @@
 package org.tallystick.gateway;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,6 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.TallyClient;
@@ -24,6 +26,7 @@ import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.ProbeReport;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.roster.Address;
@@ -62,10 +65,40 @@ public final class ServedApps implements RequestHandler.Source {
         this.options = options;
         this.process = process;
         this.meters = new GatewayMeters(process.freeMemoryBytes);
-        this.peers = new PeerGateways(
-                process.address,
-                options.cluster(),
-                () -> apps.values().forEach(shared -> shared.claim().onPeerLost()));
+        this.peers = new PeerGateways(process.address, options.cluster(), this::onPeerLost);
+    }
+
+    private void onPeerLost() {
+        apps.values().forEach(shared -> shared.claim().onPeerLost());
+        if (peers.isAnyCutOff() && options.loginPolicy() instanceof LoginPolicy.ByPassword locked) {
+            Thread.startVirtualThread(() -> locked.users().profiles().forEach(this::standByIfAPeerServes));
+        }
+    }
+
+    /** The clients of a holder that is cut off stay with it, so no login brings their app here. */
+    private void standByIfAPeerServes(ClientProfile profile) {
+        if (namesakesOf(profile).findAny().isEmpty()) {
+            TallyClient client = process.connect.apply(profile);
+            var _ = ServingClaim.isHeldAmong(peers, client)
+                    .whenCompleteAsync(
+                            (isHeld, error) -> {
+                                client.close();
+                                if (error == null && isHeld && peers.isAnyCutOff()) {
+                                    var _ = admit(profile);
+                                }
+                            },
+                            Thread::startVirtualThread);
+        }
+    }
+
+    /** The keys, other than revoked ones, under which it serves or stands by for an app of that name. */
+    private Stream<AppId> namesakesOf(ClientProfile profile) {
+        AppId id = profile.credential().app();
+        return apps.values().stream()
+                .map(RequestRouter.Shared::app)
+                .filter(app -> !app.revoked().isDone())
+                .map(GatewayApp::id)
+                .filter(other -> other.member() == id.member() && other.name().equals(id.name()));
     }
 
     public PeerGateways peers() {
@@ -81,13 +114,35 @@ public final class ServedApps implements RequestHandler.Source {
         return apps.values();
     }
 
+    /** An app's name has one claim, which two keys would take from each other for ever. */
     @Override
-    public CompletableFuture<Void> admit(ClientProfile profile) {
+    public synchronized CompletableFuture<Void> admit(ClientProfile profile) {
+        AppId id = profile.credential().app();
+        List<AppId> served = namesakesOf(profile).toList();
+        if (!served.isEmpty()
+                && !served.contains(id)
+                && options.loginPolicy() instanceof LoginPolicy.ByPassword locked
+                && locked.users().profiles().stream()
+                        .anyMatch(user -> served.contains(user.credential().app()))) {
+            return CompletableFuture.failedFuture(
+                    new ServedElsewhereException(
+                            "This gateway serves the app " + id.name()
+                                    + " under other keys. Give all of its users the same profile, or give this one an app of another name."));
+        }
         return claim(profile, LOGIN_WAIT_SECONDS);
     }
 
     @Override
-    public GatewayStanding standing() {
+    public ProbeReport report() {
+        return new ProbeReport(
+                standing(),
+                apps.values().stream()
+                        .mapToLong(shared -> shared.app().topics().sight().grownAtHeight())
+                        .max()
+                        .orElse(0));
+    }
+
+    private GatewayStanding standing() {
         if (apps.values().stream().anyMatch(shared -> shared.claim().isValid())) {
             return GatewayStanding.SERVING;
         }
@@ -137,7 +192,12 @@ public final class ServedApps implements RequestHandler.Source {
     private RequestRouter.Shared connect(ClientProfile profile) {
         AppId id = profile.credential().app();
         String member = profile.roster().memberName(id.member());
-        var app = new GatewayApp(process.connect.apply(profile), member, id, options.topics());
+        var app = new GatewayApp(
+                process.connect.apply(profile),
+                member,
+                id,
+                options.topics(),
+                !profile.keyring().wrappedSecrets().isEmpty());
         ScheduledExecutorService thread = process.threads.get();
         var claim = new ServingClaim(app, thread, process.socket, peers);
         var shared = new RequestRouter.Shared(

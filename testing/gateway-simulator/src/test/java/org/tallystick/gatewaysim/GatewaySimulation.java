@@ -47,8 +47,10 @@ public final class GatewaySimulation {
     final World world;
     final SimulatedExchange exchange;
     final SimulatedClients clients;
-    final ClientProfile profile;
     final List<Address> addresses;
+
+    /** For the gateways that start from now on. */
+    ClientProfile profile;
 
     private final Dice dice;
     private final Map<Address, SimulatedGateway> gateways = new HashMap<>();

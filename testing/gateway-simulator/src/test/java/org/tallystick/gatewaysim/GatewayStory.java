@@ -24,8 +24,13 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.tallystick.client.SimulatedClients;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.SimulatedExchange;
 import org.tallystick.simulator.world.World;
 
@@ -127,5 +132,13 @@ abstract class GatewayStory implements AutoCloseable {
     @Override
     public void close() {
         simulation.clients.close();
+    }
+
+    void issueNewKeys() {
+        var keys = PrivateKeys.generate(simulation.world.dice());
+        Roster roster = simulation.profile.roster();
+        var credential = Credential.issue(
+                roster.exchange(), exchange.context().founders().authority(0), new AppId(0, "desk", keys.publicKeys()));
+        simulation.profile = new ClientProfile(roster, keys, credential, 0);
     }
 }

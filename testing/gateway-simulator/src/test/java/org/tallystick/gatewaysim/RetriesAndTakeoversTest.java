@@ -3,9 +3,11 @@ package org.tallystick.gatewaysim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.wire.GatewayStanding;
 
 /** P1, P2 and P4 for batches that come again, or late. */
 class RetriesAndTakeoversTest extends GatewayStory {
@@ -32,6 +34,17 @@ class RetriesAndTakeoversTest extends GatewayStory {
         holder.kill();
 
         assertThat(produce(standby, batch(7, 0, 0, "second"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    }
+
+    @Test
+    void notEvenForAClientThatCallsItselfJavas() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        logAndTrim(holder, "first");
+        holder.kill();
+
+        assertThat(produce(standby, ClientSoftware.JAVA, batch(7, 0, 0, "second")))
+                .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     }
 
     private void logAndTrim(SimulatedGateway gateway, String value) {
@@ -62,6 +75,18 @@ class RetriesAndTakeoversTest extends GatewayStory {
         assertThatFirstIsRecognisedBy(gateway);
     }
 
+    @Test
+    void aDoubtOutlivesAGatewayWhoseClockIsBehind() {
+        SimulatedGateway gateway = startGateway(0);
+        logFirst(gateway);
+        gateway.kill();
+        issueNewKeys();
+        startGateway(0, Duration.ofHours(-1)).kill();
+
+        assertThat(produce(startGateway(0), batch(7, 0, 0, "first"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(log()).containsExactly("first");
+    }
+
     private void logFirst(SimulatedGateway gateway) {
         createTopic(gateway, 1, Duration.ofDays(7));
         assertThat(produce(gateway, batch(7, 0, 0, "first"))).isEqualTo(Errors.NONE);
@@ -89,5 +114,51 @@ class RetriesAndTakeoversTest extends GatewayStory {
         pass(Duration.ofSeconds(10));
 
         assertThat(log()).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void norWhatWasOnItsWayWhenItWasCutOff() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 1, Duration.ofDays(1));
+        assertThat(produce(holder, plainBatch("1"))).isEqualTo(Errors.NONE);
+
+        holder.isCutOffByItsNextSlice = true;
+        var _ = ask(holder, plainBatch("2"), 9);
+        pass(Duration.ofSeconds(10));
+assertThat(holder.isCutOff).isTrue();
+        assertThat(produce(standby, plainBatch("2"))).isEqualTo(Errors.NONE);
+        assertThat(produce(standby, plainBatch("3"))).isEqualTo(Errors.NONE);
+        holder.deliverThatSlice();
+pass(Duration.ofSeconds(10));
+
+        assertThat(log()).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void aRetryThatComesAnHourLateIsRecognised() {
+        SimulatedGateway gateway = startGateway(0);
+        logFirst(gateway);
+        gateway.kill();
+        exchange.cutPowerEverywhere();
+        pass(Duration.ofHours(1));
+        startGateway(0).kill();
+
+        assertThatFirstIsRecognisedBy(startGateway(0));
+    }
+
+    /** Only the date shows for how long a machine has been suspended. */
+    @Test
+    void aHolderThatWakesFromSuspensionDoesNotCountOnItsClaim() {
+        SimulatedGateway gateway = startGateway(0);
+        var standing = new CompletableFuture<GatewayStanding>();
+
+        gateway.threads.getFirst().execute(() -> {
+            gateway.dateErrorMillis += Duration.ofSeconds(30).toMillis();
+            standing.complete(gateway.apps.report().standing());
+        });
+        exchange.runUntil(standing::isDone);
+
+        assertThat(standing).isCompletedWithValue(GatewayStanding.CUT_OFF);
     }
 }

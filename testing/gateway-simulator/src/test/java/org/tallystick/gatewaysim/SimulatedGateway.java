@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.engine.route.Network.Connection;
 import org.tallystick.client.engine.route.Network.Receiver;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
@@ -20,6 +21,7 @@ import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.machine.SimulatedConnection;
 import org.tallystick.simulator.world.World;
@@ -40,23 +42,29 @@ final class SimulatedGateway {
     /** From the exchange. */
     boolean isCutOff;
 
+    /** That slice is held up in the network. */
+    boolean isCutOffByItsNextSlice;
+
     /** Its peers' probes are refused, and its own too. */
     boolean isBehindAFirewall;
 
     private final GatewaySimulation simulation;
     private final Address address;
+    private final ClientProfile profile;
+private Runnable heldUp = () -> {};
     private final List<SimulatedConnection> connections = new ArrayList<>();
 
     SimulatedGateway(GatewaySimulation simulation, Address address) {
         this.simulation = simulation;
         this.address = address;
+        this.profile = simulation.profile;
         this.world = simulation.world;
         this.dateErrorMillis = world.dice().nextLong(-1_000, 1_000);
         this.apps = new ServedApps(
                 new GatewayOptions(
                         InetSocketAddress.createUnresolved(address.host(), address.port()),
                         address.host(),
-                        new LoginPolicy.Open(simulation.profile),
+                        new LoginPolicy.Open(profile),
                         GatewayOptions.DEFAULT_PRODUCER_IDLE,
                         TopicPolicy.LOCAL,
                         simulation.addresses),
@@ -68,12 +76,12 @@ final class SimulatedGateway {
                         () -> 0));
         threads.getFirst().execute(() -> {
             apps.peers().others().forEach(this::probe);
-            var _ = apps.admit(simulation.profile);
+            var _ = apps.admit(profile);
         });
     }
 
     ClientProfile profile() {
-        return simulation.profile;
+        return profile;
     }
 
     private TallyClient connect(ClientProfile profile) {
@@ -92,8 +100,27 @@ final class SimulatedGateway {
                         world.after(
                                 World.MILLISECOND, () -> on(inputs, receiver).onClosed("no route to the member"));
                     }
-                    return connection;
+                    return holdingUpASlice(connection);
                 });
+    }
+
+    void deliverThatSlice() { heldUp.run(); }
+
+private Connection holdingUpASlice(SimulatedConnection connection) {
+        return new Connection() {
+private boolean isHeldUp;
+
+            @Override
+            public void send(ToNode message) {
+                if (isCutOffByItsNextSlice && message instanceof ToNode.Publish) {
+                    isCutOffByItsNextSlice = false; isHeldUp = true; heldUp = () -> connection.send(message); connections.remove(connection); cutOff(); } else if (!isHeldUp) {
+                    connection.send(message);
+                }
+            }
+
+            @Override
+            public void close() { if (!isHeldUp) { connection.close(); } }
+        };
     }
 
     private static Receiver on(Executor inputs, Receiver receiver) {
@@ -126,6 +153,11 @@ final class SimulatedGateway {
         var _ = threads.getLast()
                 .schedule(
                         () -> {
+                            if (other != null && found != State.GONE && found != State.SILENT) {
+                                apps.peers()
+                                        .sights()
+                                        .onReported(peer, other.apps.report().grownAtHeight());
+                            }
                             apps.peers().onProbed(peer, found);
                             var _ = threads.getLast()
                                     .schedule(() -> probe(peer), PeerProbes.INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -140,7 +172,7 @@ final class SimulatedGateway {
         }
         return other.isFrozen
                 ? State.SILENT
-                : State.valueOf(other.apps.standing().name());
+                : State.valueOf(other.apps.report().standing().name());
     }
 
     /** What it has sent may still arrive. */

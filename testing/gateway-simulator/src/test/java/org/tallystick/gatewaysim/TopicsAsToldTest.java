@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -14,6 +15,11 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.tallystick.client.Register;
+import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.simulator.world.World;
 
 /** What the gateways of a cluster tell clients about topics. */
 class TopicsAsToldTest extends GatewayStory {
@@ -96,5 +102,53 @@ class TopicsAsToldTest extends GatewayStory {
                 .add(new CreatePartitionsTopic().setName(TOPIC).setCount(count).setAssignments(null));
         CreatePartitionsResponseData answer = await(ask(gateway, request, 3));
         assertThat(answer.results().getFirst().errorCode()).isZero();
+    }
+
+    @Test
+    void pythonsClientsAreToldOfTheStandbyAndKafkajsIsNot() {
+        SimulatedGateway holder = startGateway(0);
+        startGateway(1);
+
+        assertThat(List.of(1, 6, 7))
+                .map(version -> this.<MetadataResponseData>await(new KafkaLink(holder, ClientSoftware.UNNAMED)
+                                .ask(new MetadataRequestData(), version, 60 * World.SECOND))
+                        .brokers()
+                        .size())
+                .containsExactly(2, 1, 2);
+    }
+
+    @Test
+    void noClientChoosesTheTermsOfItsMembersRegisters() {
+        String registers = Register.briefTopicOf(simulation.profile.roster().memberName(0));
+
+        assertThat(create(startGateway(0), registers, 1, Map.of())).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+    }
+
+    @Test
+    void aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 2, Duration.ofDays(1));
+        assertThat(told(askAboutTheTopic(holder)).partitions()).hasSize(2);
+        holder.cutOff();
+        grow(standby, 4);
+        assertThat(told(askAboutTheTopic(standby)).partitions()).hasSize(4);
+        exchange.cutPowerEverywhere();
+
+        assertThat(told(askAboutTheTopic(holder)).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+        assertThat(told(askAboutTheTopic(standby)).partitions()).hasSize(4);
+        standby.kill();
+        assertThat(told(askAboutTheTopic(holder)).partitions()).isEmpty();
+    }
+
+    @Test
+    void mirrorMakersConnectorsAreForTheAppThatRunsThemAlone() {
+        String name = "mm2-configs.customs.internal";
+
+        assertThat(create(startGateway(0), name, 1, Map.of())).isEqualTo(Errors.NONE);
+
+        AppSet itself = AppSet.of(simulation.profile.roster().memberName(0) + "/desk");
+        assertThat(exchange.context().checker().placedTopic(name).orElseThrow().access())
+                .isEqualTo(new Access(itself, itself));
     }
 }

@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.tallystick.client.Register;
@@ -36,14 +37,25 @@ import org.tallystick.ledger.roster.Address;
  * @param brokers all that clients may turn to, the leader included
  */
 public record ClusterMetadata(Node leader, List<Node> brokers) {
+    /** The highest that it knows. aiokafka asks in a lower one, and kafka-python in 1 or a higher one. */
+    private static final int METADATA_VERSION_OF_KAFKAJS = 6;
+
     /**
      * P4: to kafkajs all gateways are one broker. It lends a request its sequence numbers under a lock for each broker, so with two
-     * a retry could get other numbers while a request to the dead gateway holds its own.
+     * a retry could get other numbers while a request to the dead gateway holds its own. It finds the next gateway by its
+     * bootstrap servers. kafka-python and aiokafka give no name either, but ask only the brokers of the last answer, so they are shown the standbys too.
      */
-    public static ClusterMetadata shownTo(ClientSoftware software, Address leader, List<Address> standbys) {
+    public static ClusterMetadata shownTo(
+            ClientSoftware software, AbstractRequest request, Address leader, List<Address> standbys) {
         if (software == ClientSoftware.UNNAMED) {
-            var only = new Node(0, leader.host(), leader.port());
-            return new ClusterMetadata(only, List.of(only));
+            var first = new Node(0, leader.host(), leader.port());
+            boolean mayBeKafkajs =
+                    request instanceof MetadataRequest && request.version() == METADATA_VERSION_OF_KAFKAJS;
+            Stream<Node> others = standbys.stream()
+                    .filter(one -> !mayBeKafkajs && !one.equals(leader))
+                    .map(ClusterMetadata::brokerAt);
+            return new ClusterMetadata(
+                    first, Stream.concat(Stream.of(first), others).toList());
         }
         return new ClusterMetadata(
                 brokerAt(leader),
@@ -78,8 +90,8 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
         return topics.thenCompose(found -> AuthorizedOperations.addTo(answerWith(app, found), request, app));
     }
 
-    public boolean isLedBy(Address gateway) {
-        return leader.host().equals(gateway.host()) && leader.port() == gateway.port();
+    public Address leadersAddress() {
+        return new Address(leader.host(), leader.port());
     }
 
     /** It names the brokers. At this error every client asks again, and none drops a partition's sequence numbers. */

@@ -127,12 +127,13 @@ public final class TopicAdmin {
                 .setNumPartitions(command.partitionCount())
                 .setReplicationFactor((short) app.client().roster().members().size())
                 .setErrorMessage(null);
-        CompletableFuture<Boolean> existed = dryRun != null
-                ? dryRun.thenApply(verdicts -> verdicts.exists(command.name()))
-                : app.client().createTopic(command).thenApply(creation -> {
-                    result.setTopicId(ClusterMetadata.idOf(creation.topic(), false));
-                    return creation.alreadyExisted();
-                });
+        CompletableFuture<Boolean> existed = TopicSafeguards.applyTo(command, asked, app)
+                .thenCompose(safe -> dryRun != null
+                        ? dryRun.thenApply(verdicts -> verdicts.exists(command.name()))
+                        : app.client().createTopic(safe).thenApply(creation -> {
+                            result.setTopicId(ClusterMetadata.idOf(creation.topic(), false));
+                            return creation.alreadyExisted();
+                        }));
         return existed.exceptionallyCompose(error -> KafkaErrors.is(Failure.TOPIC_DIFFERS, error)
                         ? CompletableFuture.completedFuture(true)
                         : CompletableFuture.failedFuture(error))

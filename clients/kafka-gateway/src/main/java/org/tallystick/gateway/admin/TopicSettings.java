@@ -153,6 +153,14 @@ final class TopicSettings {
                 mustEncrypt || askForEncryption());
     }
 
+    boolean sayWhoMayUseIt() {
+        return values.containsKey(PUBLISHERS) || values.containsKey(READERS);
+    }
+
+    boolean sayWhetherToEncrypt() {
+        return values.containsKey(ENCRYPTED);
+    }
+
     boolean askForEncryption() {
         return "true".equals(values.get(ENCRYPTED));
     }

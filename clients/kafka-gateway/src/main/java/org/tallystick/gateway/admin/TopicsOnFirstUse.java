@@ -58,8 +58,8 @@ public final class TopicsOnFirstUse {
         attempts.put(name, ended);
         var asked =
                 new CreatableTopic().setName(name).setNumPartitions(app.policy().partitionsOnFirstUse());
-        var _ = app.client()
-                .createTopic(TopicAdmin.commandOf(asked, app.policy(), user))
+        var _ = TopicSafeguards.applyTo(TopicAdmin.commandOf(asked, app.policy(), user), asked, app)
+                .thenCompose(app.client()::createTopic)
                 .whenComplete((_, error) -> {
                     if (error == null) {
                         LOG.info("Created the topic {} for {}.", name, app.name());

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.claim;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,10 +8,12 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.wire.Futures;
@@ -30,6 +33,9 @@ import org.tallystick.ledger.log.Limits;
 public final class HandoverLog {
     /** An entry is kept until its time has passed, or this many have followed it. What must last longer is appended again. */
     public static final int MAX_ENTRIES = 200_000;
+
+    /** P4: Connect and MirrorMaker retry without end. So the newest entries, as many as a takeover reads in one round, are kept for this long after their time. */
+    public static final Duration SPARED_FOR = Duration.ofDays(1);
 
     /** The values that every write repeats. With the most entries that a write can have, they still fit the register. */
     public enum Note {
@@ -188,10 +194,10 @@ public final class HandoverLog {
 
     byte[] encode() {
 
-        pages.removeIf(page -> page.keepUntilMillis < passedMillis);
+        pages.retainAll(Set.copyOf(keptOf(pages)));
         pages.subList(0, Math.max(0, pages.size() - MAX_ENTRIES / ENTRIES_PER_PAGE))
                 .clear();
-        newest.removeIf(entry -> entry.keepUntilMillis < passedMillis);
+        newest.removeIf(entry -> entry.keepUntilMillis < passedMillis - SPARED_FOR.toMillis());
         int bytes = newest.stream().mapToInt(entry -> entry.bytes.length).sum();
         while (!unwritten.isEmpty() && newest.size() < MAX_ENTRIES_PER_WRITE && bytes < MAX_ENTRY_BYTES_PER_WRITE) {
             Unwritten next = unwritten.remove();
@@ -206,6 +212,14 @@ public final class HandoverLog {
         var out = new ByteWriter().list(pages).list(newest);
         notes.forEach(out::bytes);
         return out.toArray();
+    }
+
+    private List<Page> keptOf(List<Page> all) {
+        return IntStream.range(0, all.size())
+                .filter(index -> all.get(index).keepUntilMillis
+                        >= passedMillis - (index < all.size() - PAGES_AT_ONCE ? 0 : SPARED_FOR.toMillis()))
+                .mapToObj(all::get)
+                .toList();
     }
 
     /** What {@link #encode} returned last is certified at this offset. */
@@ -290,9 +304,7 @@ public final class HandoverLog {
     CompletableFuture<Void> restore(byte[] bytes, Executor thread) {
         Contents last = Contents.of(bytes);
 
-        List<Page> kept = last.pages.stream()
-                .filter(page -> page.keepUntilMillis >= passedMillis)
-                .toList();
+        List<Page> kept = keptOf(last.pages);
         var entries = new ArrayList<Entry>();
         CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
         for (List<Page> some :

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.roster.Address;
 
 /**
@@ -59,6 +61,7 @@ public final class PeerGateways {
     private final Set<Address> reached = new HashSet<>();
 
     private final Runnable onLoss;
+    private final PeerSights sights = new PeerSights();
 
     /**
      * @param cluster all of its gateways. Empty for one that runs alone
@@ -104,6 +107,10 @@ public final class PeerGateways {
         return atNanos != null && System.nanoTime() - atNanos < LONGEST_STALL.toNanos();
     }
 
+    public boolean isAnyCutOff() {
+        return states.containsValue(State.CUT_OFF);
+    }
+
     /** One that is known to reach the exchange. */
     Optional<Address> serving() {
         return others.stream().filter(peer -> stateOf(peer) == State.SERVING).findFirst();
@@ -133,7 +140,21 @@ public final class PeerGateways {
         return states.getOrDefault(peer, State.SILENT);
     }
 
+    public PeerSights sights() {
+        return sights;
+    }
+
+    /** Completes once {@link #sights} covers what the peers that answer probes had seen at this call. */
+    public CompletableFuture<?> whenProbedAgain() {
+        return Futures.forEach(
+                others.stream()
+                        .filter(peer -> stateOf(peer).isWell() || stateOf(peer) == State.CUT_OFF)
+                        .toList(),
+                sights::whenProbedAgain);
+    }
+
     public void onProbed(Address peer, State found) {
+        sights.onProbeEnded(peer);
         if (found.isWell()) {
             wellAtNanos.put(peer, System.nanoTime());
         }

@@ -7,7 +7,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import org.tallystick.gateway.claim.PeerGateways.State;
-import org.tallystick.gateway.wire.GatewayStanding;
+import org.tallystick.gateway.wire.ProbeReport;
 import org.tallystick.ledger.roster.Address;
 
 /** Finds out five times a second how each of the {@link PeerGateways} is. */
@@ -25,7 +25,9 @@ public final class PeerProbes implements AutoCloseable {
 
     private static void watch(Address peer, PeerGateways peers) {
         try {
-            for (State found = probe(peer); !Thread.currentThread().isInterrupted(); found = probe(peer)) {
+            for (State found = probe(peer, peers);
+                    !Thread.currentThread().isInterrupted();
+                    found = probe(peer, peers)) {
                 peers.onProbed(peer, found);
                 Thread.sleep(INTERVAL);
             }
@@ -35,12 +37,14 @@ public final class PeerProbes implements AutoCloseable {
     }
 
     /** The kernel accepts connections for a frozen process too, but only a running one answers. That needs neither TLS nor a login. */
-    private static State probe(Address peer) {
+    private static State probe(Address peer, PeerGateways peers) {
         try (var socket = new Socket()) {
             socket.connect(new InetSocketAddress(peer.host(), peer.port()), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
             socket.shutdownOutput();
-            return switch (GatewayStanding.of(socket.getInputStream().read())) {
+            var report = ProbeReport.readFrom(socket.getInputStream());
+            peers.sights().onReported(peer, report.grownAtHeight());
+            return switch (report.standing()) {
                 case SERVING -> State.SERVING;
                 case IDLE -> State.IDLE;
                 case CUT_OFF -> State.CUT_OFF;

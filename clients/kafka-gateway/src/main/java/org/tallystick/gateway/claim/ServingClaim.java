@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
+import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.gateway.claim.HandoverLog.Note;
@@ -70,13 +71,20 @@ public final class ServingClaim {
     /** Above every term of format level 1, where each pair of keys counted its own. */
     private static final long FIRST_TERM = 1L << 39;
 
+    /** As in the sessions that the client library takes from its clock. */
+    private static final long SESSIONS_PER_MILLI = 1 << 16;
+
     private static final Duration RENEWAL = Duration.ofDays(1);
 
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** A time, and the first producer ID that was given out after it. */
-    private record Moment(long millis, long nextProducerId) {}
+    /**
+     * A time, and the first producer ID that was given out after it.
+     *
+     * @param storedMillis the same for other gateways, which must not end a doubt early because this one's clock is behind
+     */
+    private record Moment(long millis, long storedMillis, long nextProducerId) {}
 
     private final GatewayApp app;
     private final Register register;
@@ -90,6 +98,7 @@ public final class ServingClaim {
     private final HandoverLog handover;
     private final CompletableFuture<ServedElsewhereException> lost = new CompletableFuture<>();
     private volatile long validUntilNanos = System.nanoTime();
+    private volatile long validUntilMillis;
     private CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
 
     /** Completes with the look after the one that is under way. Null if nobody waits for that. */
@@ -107,7 +116,12 @@ public final class ServingClaim {
 
     private long writtenAtMillis;
     private long term;
-    private Moment heldSince = new Moment(0, 0);
+    private long session;
+
+    /** By this gateway's clock, a time after every recovery that it doubts. */
+    private long doubtedByMillis;
+
+    private Moment heldSince = new Moment(0, 0, 0);
 
     /** The end of the last time without a look, in which another gateway could have taken over. */
     private @Nullable Moment lapsedUntil;
@@ -117,6 +131,7 @@ public final class ServingClaim {
 
     private volatile @Nullable ServedElsewhereException stoppingAfterALoss;
 
+    private boolean followsOtherKeys;
     private boolean mustReread;
     private boolean isWorking;
     private @Nullable Future<?> timer;
@@ -137,6 +152,14 @@ public final class ServingClaim {
         app.revoked().thenAcceptAsync(this::onRevoked, thread);
     }
 
+    /** Whether one of those gateways has last written the claim of the client's app. It writes nothing. */
+    public static CompletableFuture<Boolean> isHeldAmong(PeerGateways peers, TallyClient client) {
+        return client.appWideRegister(REGISTER)
+                .read()
+                .thenApply(value -> value.isPresent()
+                        && peers.contains(ClaimHolder.decode(value.get()).address()));
+    }
+
     /** Only this claim's thread may use it, and only once the claim has been confirmed. */
     public HandoverLog handover() {
         return handover;
@@ -149,6 +172,11 @@ public final class ServingClaim {
     /** Higher than that of every earlier holder. Like {@link #handover}, it is for this claim's thread, once confirmed. */
     public long term() {
         return term;
+    }
+
+    /** Like {@link #term}, but it also goes by the certified time, and so rises even if a recovery has lost earlier holders' writes. */
+    public long session() {
+        return session;
     }
 
     /** The group of nodes that holds it. Any thread may call it, once it {@link #hasBeenHeld}. */
@@ -293,9 +321,9 @@ public final class ServingClaim {
                         thread);
     }
 
-    /** Any thread may call it. */
+    /** The date counts too, because the other clock stands still while a machine is suspended. Any thread may call it. */
     public boolean isValid() {
-        return validUntilNanos - System.nanoTime() > 0;
+        return validUntilNanos - System.nanoTime() > 0 && System.currentTimeMillis() < validUntilMillis;
     }
 
     private void work() {
@@ -451,6 +479,7 @@ public final class ServingClaim {
     private CompletableFuture<Void> takeOver(Version last) {
         long passedMillis = clock.passedMillis(last.timeMillis());
         handover.forgetUpTo(passedMillis);
+        followsOtherKeys = false;
         return inherit(last)
                 .thenCompose(_ -> register.group())
                 .thenComposeAsync(
@@ -479,19 +508,22 @@ public final class ServingClaim {
         if (holder.key() == key) {
             return handover.restore(holder.handover(), thread);
         }
-        return DONE.thenRunAsync(
-                () -> {
-                    // P4: this key can neither ask about another key's publisher IDs nor fence them, so their runs are
-                    // as good as lost.
-                    if (handover.restoreNotes(holder.handover())) {
-                        List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.OTHER_KEYS)
-                                .forEach(note -> doubt(
-                                        note,
-                                        LostRuns.decode(handover.note(note)).recovery(),
-                                        now()));
-                    }
-                },
-                thread);
+        return DONE.thenRunAsync(() -> inheritFromOtherKeys(last), thread);
+    }
+
+    /** The doubt is dated again once this gateway's own write shows the time. */
+    private void inheritFromOtherKeys(Version last) {
+        followsOtherKeys = handover.restoreNotes(ClaimHolder.of(last).handover());
+        if (followsOtherKeys) {
+            doubtOtherKeys(new Moment(clock.millis(), Math.max(clock.millis(), last.timeMillis()), producerIds.peek()));
+        }
+    }
+
+    /** P4: this key can neither ask about another key's publisher IDs nor fence them, so their runs are as good as lost. */
+    private void doubtOtherKeys(Moment since) {
+        List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.OTHER_KEYS)
+                .forEach(
+                        note -> doubt(note, LostRuns.decode(handover.note(note)).recovery(), since));
     }
 
     private void spareOwnProducers(Note note, long passedMillis) {
@@ -537,13 +569,14 @@ public final class ServingClaim {
             return write(held);
         }
         long startNanos = System.nanoTime();
+        long startMillis = System.currentTimeMillis();
         return register.countWrites()
                 .thenComposeAsync(
                         writes -> {
                             if (writes != held.writes()) {
                                 return reread(held);
                             }
-                            onLooked(startNanos);
+                            onLooked(startNanos, startMillis);
                             return DONE;
                         },
                         thread);
@@ -581,6 +614,7 @@ public final class ServingClaim {
 
     private CompletableFuture<Void> write(Version last) {
         long startNanos = System.nanoTime();
+        long startMillis = System.currentTimeMillis();
         long passedMillis = clock.passedMillis(last.timeMillis());
         handover.forgetUpTo(passedMillis);
         noteUnlessDoubted(last, passedMillis);
@@ -593,13 +627,18 @@ public final class ServingClaim {
                             Version before = own;
                             if (before == null) {
                                 term = FIRST_TERM + written.writes();
+                                session = (written.timeMillis() + written.writes()) * SESSIONS_PER_MILLI;
                                 heldSince = now();
+                                doubtedByMillis = heldSince.millis;
+                                if (followsOtherKeys) {
+                                    doubtOtherKeys(heldSince);
+                                }
                                 hasBeenHeld = true;
                                 if (peers.isCluster()) {
                                     LOG.info("This gateway serves {} now.", app.name());
                                 }
                             }
-                            onLooked(startNanos);
+                            onLooked(startNanos, startMillis);
                             lapsedBeforeWrite = lapsedUntil;
                             own = written;
                             writtenAtMillis = System.currentTimeMillis();
@@ -632,9 +671,10 @@ public final class ServingClaim {
         return note.length == Long.BYTES ? Math.max(0, new ByteReader(note).i64()) : 0;
     }
 
-    private void onLooked(long startNanos) {
+    private void onLooked(long startNanos, long startMillis) {
         lapsedUntil = lastLapse();
         validUntilNanos = startNanos + VALIDITY.toNanos();
+        validUntilMillis = startMillis + VALIDITY.toMillis();
     }
 
     private @Nullable Moment lastLapse() {
@@ -642,7 +682,7 @@ public final class ServingClaim {
     }
 
     private Moment now() {
-        return new Moment(clock.millis(), producerIds.peek());
+        return new Moment(clock.millis(), clock.latestMillis(), producerIds.peek());
     }
 
     /** Nothing waits for the note. A successor that does not find it comes to the same doubt by itself. */
@@ -670,7 +710,8 @@ public final class ServingClaim {
     }
 
     private void doubt(Note note, long recovery, Moment since) {
-        handover.leaveNote(note, new LostRuns(recovery, since.millis, List.of(since.nextProducerId)).encode());
+        doubtedByMillis = Math.max(doubtedByMillis, since.millis);
+        handover.leaveNote(note, new LostRuns(recovery, since.storedMillis, List.of(since.nextProducerId)).encode());
     }
 
     /**
@@ -718,7 +759,10 @@ public final class ServingClaim {
         return holderMillis == 0 && takeoverMillis == 0
                 ? null
                 : new RecoveryDoubt(
-                        Math.max(holderMillis, takeoverMillis), holderMillis > 0, takeoverMillis > 0, idOfTheDoubt());
+                        Math.min(doubtedByMillis, Math.max(holderMillis, takeoverMillis)),
+                        holderMillis > 0,
+                        takeoverMillis > 0,
+                        idOfTheDoubt());
     }
 
     /** Whether a holder with other keys may have begun a run of this producer. Its slices could be logged at any time. */

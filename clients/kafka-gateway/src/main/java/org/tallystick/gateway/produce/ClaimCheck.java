@@ -10,7 +10,7 @@ import org.tallystick.gateway.wire.KafkaErrors;
 
 /**
  * P2: keeps a gateway that has been replaced from sending batches without sequence numbers. They may have lain in its sockets for any
- * time, while their producers sent them again to its successor, and later ones too. Thread-safe.
+ * time, while their producers sent them again to its successor, and later ones too. What slips through is stopped by {@link PlainPublisher}'s session. Thread-safe.
  */
 final class ClaimCheck {
     /** Enough for a gateway that has woken to probe its peers, and to find which of its connections are closed. */
@@ -18,6 +18,9 @@ final class ClaimCheck {
 
     private final GatewayApp app;
     private final ServingClaim claim;
+
+    /** The last batch's wait for another group. While the claim has lapsed, later batches share it, so an outage holds them up once. */
+    private CompletableFuture<Boolean> lastWait = CompletableFuture.completedFuture(true);
 
     ClaimCheck(GatewayApp app, ServingClaim claim) {
         this.app = app;
@@ -42,16 +45,17 @@ final class ClaimCheck {
     }
 
     /** P8: an outage of the claim's group, in which no gateway can take over, must not stop the other groups. */
-    private CompletableFuture<Void> confirmUnlessItsGroupIsDown() {
-        return claim.confirmed()
-                .copy()
-                .orTimeout(OTHER_GROUP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(_ -> {
-                    if (isOver() || claim.isCutOff()) {
-                        throw notSent();
-                    }
-                    return null;
-                });
+    private synchronized CompletableFuture<Void> confirmUnlessItsGroupIsDown() {
+        if (claim.isValid() || lastWait.getNow(false)) {
+            lastWait = claim.confirmed()
+                    .handle((_, error) -> error == null)
+                    .completeOnTimeout(false, OTHER_GROUP_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return lastWait.thenAccept(isConfirmed -> {
+            if (!isConfirmed && (isOver() || claim.isCutOff())) {
+                throw notSent();
+            }
+        });
     }
 
     private boolean isOver() {

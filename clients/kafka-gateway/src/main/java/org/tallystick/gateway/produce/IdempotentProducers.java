@@ -81,7 +81,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.marks = new Marks(
                 app.client().briefRegister("gateway"), app.client().secretFor("gateway-marks"), claim, thread);
         this.doubts = new Doubts(thread, idle);
-        this.stamps = new TriedStamps(idle);
+        this.stamps = new TriedStamps(idle, app.client()::secretFor);
     }
 
     /**

@@ -176,13 +176,35 @@ record IncomingBatch(
                                 "A timestamp is in milliseconds since 1970, and " + record.timestamp()
                                         + " is further ahead than the gateway's --timestamp-lead allows."));
             }
-            contents.add(contentOf(record));
+            Content content = contentOf(record);
+            if (content.headers().size() > Content.MAX_HEADERS) {
+                // At MESSAGE_TOO_LARGE the Java client would split the batch by its bytes, and send it again without
+                // end.
+                return refused(batch, sender, new InvalidRecordException("A record may have 1,024 headers."));
+            }
+            if (hasAlteredName(content)) {
+                return refused(
+                        batch,
+                        sender,
+                        new InvalidRecordException("A header's name must be UTF-8, without a replacement character."));
+            }
+            contents.add(content);
         }
         if (body.hasRemaining()) {
             throw new InvalidRecordException("A batch has more records than it says.");
         }
         return new IncomingBatch(
                 producerOf(batch), batch.producerEpoch(), batch.baseSequence(), contents, bytes, sender, null);
+    }
+
+    /** Kafka's parser puts that character for bytes that are not UTF-8, so two names would be logged as one. */
+    private static boolean hasAlteredName(Content content) {
+        for (Header header : content.headers()) {
+            if (header.name().indexOf('\uFFFD') >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static IncomingBatch refused(DefaultRecordBatch batch, ClientSoftware sender, ApiException why) {

@@ -26,11 +26,7 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseC
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.jspecify.annotations.Nullable;
-import org.tallystick.client.Publisher;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.client.model.Content;
-import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
@@ -79,13 +75,12 @@ public final class ProduceHandler {
     private final Duration producerIdle;
     private final LateRequests lateRequests = new LateRequests();
     private final MovedKeys movedKeys;
-    private @Nullable Publisher plainPublisher;
 
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread, Duration producerIdle) {
         this.app = app;
         this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
-        this.plain = new PlainProducers(this::publishPlainly, thread);
+        this.plain = new PlainProducers(new PlainPublisher(app.client(), claim, thread)::publish, thread);
         this.claim = claim;
         this.claimCheck = new ClaimCheck(app, claim);
         this.thread = thread;
@@ -309,8 +304,9 @@ public final class ProduceHandler {
         if (refusal != null) {
             return CompletableFuture.failedFuture(refusal);
         }
-        CompletableFuture<Topic> found =
-                app.partition(topic, index, Right.PUBLISH).thenCompose(_ -> app.topic(topic));
+        CompletableFuture<Topic> found = app.partition(topic, index, Right.PUBLISH)
+                .thenCompose(_ -> app.topic(topic))
+                .thenApply(its -> ConnectorPasswords.requireNoneIn(batch.contents(), its));
         return deadline.isNever()
                 ? found
                 : found.thenCompose(its -> waits.unlessSilent(
@@ -337,19 +333,6 @@ public final class ProduceHandler {
         CompletableFuture<List<Receipt>> receipts = idempotent.publish(partition, batch, allowed, alone, answered);
         alone.end(thread, () -> false);
         return receipts;
-    }
-
-    /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */
-    private CompletableFuture<List<Receipt>> publishPlainly(TopicPartition partition, List<Content> contents) {
-        return BatchOutcome.of(plainPublisher().sendTogether(partition, null, contents))
-                .thenApply(BatchOutcome::receiptsOrThrow);
-    }
-
-    private synchronized Publisher plainPublisher() {
-        if (plainPublisher == null) {
-            plainPublisher = app.client().newPublisher(PublisherOptions.DEFAULT);
-        }
-        return plainPublisher;
     }
 
     /**

@@ -17,6 +17,7 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.RecoveryDoubt;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
@@ -179,6 +180,11 @@ final class ProducerState {
     }
 
     private boolean isForgotten(SequenceRun run) {
+        return ids.nowMillis() > ids.forgottenAtMillis(run.id) + HandoverLog.SPARED_FOR.toMillis();
+    }
+
+    /** Only a producer that retries without end can still send a batch of it again. */
+    private boolean isPastItsTime(SequenceRun run) {
         return ids.nowMillis() > ids.forgottenAtMillis(run.id);
     }
 
@@ -327,6 +333,12 @@ final class ProducerState {
         }
         runs.removeIf(this::isForgotten);
         long position = nearest(nextPosition, batch.firstSequence());
+        if (!runs.isEmpty()
+                && isPastItsTime(runs.getLast())
+                && position > runs.getLast().endPosition()) {
+            // P8: a recovery may have lost the runs in between.
+            runs.clear();
+        }
         mayTrimSoon = ids.mayTrimSoon(topic.retention());
         if (mayTrimSoon) {
             stored.room().note(recent, position, batch.contents());
@@ -407,7 +419,7 @@ final class ProducerState {
     }
 
     private RecoveredLogs.Stretch stretchInDoubt() {
-        SequenceRun last = runs.isEmpty() || isForgotten(runs.getLast()) ? null : runs.getLast();
+        SequenceRun last = runs.isEmpty() || isPastItsTime(runs.getLast()) ? null : runs.getLast();
         return new RecoveredLogs.Stretch(partition, ids.firstUseMillis(arrivedAtMillis, last));
     }
 
@@ -469,7 +481,7 @@ final class ProducerState {
                 || !run.isOpen()
                 || run.isCertain()
                 || position != nextPosition
-                || run.wasSentLate(position)
+                || (run.wasSentLate(position) && !isPastItsTime(run))
                 || !ids.isLongExpired(run.id)) {
             return CompletableFuture.completedFuture(null);
         }
@@ -677,8 +689,7 @@ final class ProducerState {
         long end = position + to - from;
         run.tries.onSending(position, end, hash);
         // The callers judge a contested run's numbers, and the run's tries those of a client without a name.
-        SoleBatches.Try attempt = run.isContested() || batch.sender() == ClientSoftware.UNNAMED
-                ? null
+        SoleBatches.Try attempt = run.isContested() ? null
                 : sole.onSending(position, pinned.contents(), mayTrimSoon, run.isUnusedFrom(position));
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(
@@ -716,8 +727,8 @@ final class ProducerState {
                         boolean mayBeLostTry = isTrimmed
                                 && batch.sender() == ClientSoftware.UNNAMED
                                 && stored.mayHaveLostTriesOf(producerId);
-                        if (attempt != null) {
-                            attempt.onNumbersLogged(isTrimmed, batch.sender());
+                        if (attempt != null && batch.sender() != ClientSoftware.UNNAMED) {
+                            attempt.onNumbersLogged(isTrimmed);
                         }
                         if (mayBeLostTry) {
                             run.tries.forget();

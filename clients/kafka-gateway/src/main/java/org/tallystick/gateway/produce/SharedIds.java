@@ -170,8 +170,10 @@ final class SharedIds {
                         .thenCompose(topic -> app.allows(topic, Right.READ)
                                 ? client.spanOfOffsets(partition)
                                         .thenApply(span -> span.start().batch().timeMillis() >= id.expiresAtMillis)
-                                : CompletableFuture.completedFuture(
-                                        isLongExpired(id) && mayTrimSoon(topic.retention()))));
+                                : CompletableFuture.completedFuture(isLongExpired(id)
+                                        && (mayTrimSoon(topic.retention())
+                                                || nowMillis() - id.expiresAtMillis
+                                                        > topic.retention().millis()))));
     }
 
     /**

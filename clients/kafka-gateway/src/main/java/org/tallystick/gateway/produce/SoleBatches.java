@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.tallystick.client.model.Content;
-import org.tallystick.gateway.wire.ClientSoftware;
 
 /**
  * The last batches of one producer's epoch, and whether each is the only one that the log can hold under its numbers.
@@ -27,7 +26,6 @@ final class SoleBatches {
         private final long end;
         private final long checksum;
         private boolean isSole;
-        private boolean hasRival;
 
         private Try(long position, long end, long checksum) {
             this.position = position;
@@ -36,13 +34,11 @@ final class SoleBatches {
         }
 
         /**
-         * The Java client never gives a number to two records in one epoch, so its batch needs no witness of the first try.
-         *
          * @throws UnknownServerException unless the log took these very records. Clients fail the batch, and go on in a new epoch
          */
-        void onNumbersLogged(boolean areTrimmed, ClientSoftware sender) {
+        void onNumbersLogged(boolean areTrimmed) {
             isSole |= !areTrimmed;
-            if (!isSole && (hasRival || sender != ClientSoftware.JAVA)) {
+            if (!isSole) {
                 throw new UnknownServerException(
                         "The log took records under this batch's numbers and has trimmed them, and nothing shows"
                                 + " that they were these. The batch may or may not be logged.");
@@ -75,8 +71,6 @@ final class SoleBatches {
         for (Try earlier : oldestFirst) {
             if (earlier.position < next.end && position < earlier.end) {
                 earlier.isSole = false;
-                earlier.hasRival = true;
-                next.hasRival = true;
             }
         }
         oldestFirst.add(next);

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog.Note;
@@ -19,17 +20,20 @@ import org.tallystick.ledger.log.Records;
  * The timestamps with which each producer's latest batch has been tried, for an app that may not read them back from the log. The
  * next gateway needs them to recognise a retry that is stamped anew. They are only guesses for a {@link PinnedBatch}, so a wrong one
  * does no harm. The producers' thread does all.
+ *
+ * <p>Every member can read the note, and a timestamp may be that of an encrypted record. So each is hidden under a pad that only the app's
+ * keys give. A cipher for the whole note would change its length, on which gateways of format level 2 would fail.
  */
 final class TriedStamps {
     private static final int MAX_TRIES_OF_A_BATCH = 8;
 
     /** @param place a hash of the producer and the partition */
-    private record Try(long place, int sequence, long stampMillis, long atMillis) implements Encodable {
+    private record Try(long place, int sequence, long storedStamp, long atMillis) implements Encodable {
         static final int BYTES = 3 * Long.BYTES + Integer.BYTES;
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(place).u32(sequence).i64(stampMillis).i64(atMillis);
+            out.i64(place).u32(sequence).i64(storedStamp).i64(atMillis);
         }
     }
 
@@ -37,9 +41,14 @@ final class TriedStamps {
     private final List<Try> tries = new ArrayList<>();
 
     private final Duration idle;
+    private final Function<String, byte[]> secrets;
 
-    /** @param idle no batch is sent again after this long */
-    TriedStamps(Duration idle) {
+    /**
+     * @param idle no batch is sent again after this long
+     * @param secrets gives the app's secret for a purpose
+     */
+    TriedStamps(Duration idle, Function<String, byte[]> secrets) {
+        this.secrets = secrets;
         this.idle = idle;
     }
 
@@ -60,8 +69,9 @@ final class TriedStamps {
                 .filter(Objects::nonNull)
                 .min(Comparator.comparingLong(millis -> Math.abs(millis - nowMillis)));
         stamp.ifPresent(millis -> {
-            tries.removeIf(old -> old.place == place && old.stampMillis == millis);
-            tries.add(new Try(place, batch.firstSequence(), millis, nowMillis));
+            tries.removeIf(old -> old.place == place && stampOf(old) == millis);
+            tries.add(new Try(
+                    place, batch.firstSequence(), millis ^ padOf(place, batch.firstSequence(), nowMillis), nowMillis));
         });
         List<Try> own = tries.stream().filter(one -> one.place == place).toList();
         if (own.size() > MAX_TRIES_OF_A_BATCH) {
@@ -80,8 +90,18 @@ final class TriedStamps {
         long place = placeOf(partition, batch);
         return tries.stream()
                 .filter(one -> one.place == place)
-                .map(Try::stampMillis)
+                .map(this::stampOf)
                 .toList();
+    }
+
+    /** No timestamp is negative, and every hidden one is. Gateways of format level 2 hid none. */
+    private long stampOf(Try one) {
+        return one.storedStamp < 0 ? one.storedStamp ^ padOf(one.place, one.sequence, one.atMillis) : one.storedStamp;
+    }
+
+    private long padOf(long place, int sequence, long atMillis) {
+        return new ByteReader(secrets.apply("gateway-stamp " + place + " " + sequence + " " + atMillis)).i64()
+                | Long.MIN_VALUE;
     }
 
     private static long placeOf(TopicPartition partition, IncomingBatch batch) {

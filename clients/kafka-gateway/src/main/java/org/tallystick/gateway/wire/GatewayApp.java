@@ -34,6 +34,7 @@ public final class GatewayApp {
     private final String member;
     private final AppId id;
     private final TopicPolicy policy;
+    private final boolean hasItsMembersSecret;
 
     /** The common names whose refusal is in the gateway's log. */
     private final Set<String> reported = ConcurrentHashMap.newKeySet();
@@ -48,10 +49,11 @@ public final class GatewayApp {
     private final CompletableFuture<ClientException> revoked = new CompletableFuture<>();
 
     public GatewayApp(TallyClient client, String member, AppId id) {
-        this(client, member, id, TopicPolicy.DEFAULT);
+        this(client, member, id, TopicPolicy.DEFAULT, false);
     }
 
-    public GatewayApp(TallyClient client, String member, AppId id, TopicPolicy policy) {
+    public GatewayApp(TallyClient client, String member, AppId id, TopicPolicy policy, boolean hasItsMembersSecret) {
+        this.hasItsMembersSecret = hasItsMembersSecret;
         this.policy = policy;
         this.client = client;
         this.member = member;
@@ -169,6 +171,15 @@ public final class GatewayApp {
     /** Whether a list of all topics has it. A consumer's pattern is matched against that list, and one unreadable match stops the consumer. librdkafka matches internal topics too, so the registers are left out. */
     public boolean lists(Topic topic) {
         return policy.serves(topic, member) && allows(topic, Right.READ) && !keepsRegistersIn(topic.name());
+    }
+
+    /** Without that it opens no encrypted record. */
+    public boolean hasItsMembersSecret() {
+        return hasItsMembersSecret;
+    }
+
+    public String member() {
+        return member;
     }
 
     /** Whether it will do for an app that has asked for an encrypted topic of that name. */

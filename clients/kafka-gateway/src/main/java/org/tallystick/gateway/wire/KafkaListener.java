@@ -68,7 +68,7 @@ public final class KafkaListener implements AutoCloseable {
 
     private void admit(SocketChannel channel, Login login, RequestHandler.Source sessions) {
         shares.addStranger(channel);
-        channel.pipeline().addLast(new ProbeAnswer(sessions::standing));
+        channel.pipeline().addLast(new ProbeAnswer(sessions::report));
         if (loginFiles != null) {
             channel.pipeline().addLast(loginFiles.watch(channel, login));
         }

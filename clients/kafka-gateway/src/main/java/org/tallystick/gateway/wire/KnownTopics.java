@@ -2,6 +2,7 @@ package org.tallystick.gateway.wire;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -22,12 +23,19 @@ public final class KnownTopics {
     /** A connection's answers go out in order, so a longer wait for group 0 would hold up the partitions of other groups. */
     private static final long PATIENCE_MILLIS = 1500;
 
+    /**
+     * @param grownAtHeight the last at which any topic got partitions
+     * @param confirmedAtNanos when the last look began that a quorum has answered
+     */
+    public record Sight(long grownAtHeight, OptionalLong confirmedAtNanos) {}
+
     private final TallyClient client;
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
 
     /** A topic is first found on one member's word, which may be from before a growth. */
     private final Map<String, CompletableFuture<Boolean>> firstConfirmations = new ConcurrentHashMap<>();
 
+    private volatile Sight sight = new Sight(0, OptionalLong.empty());
     private boolean isLooking;
 
     /** Completes with the look after the one that is under way. Null if nobody waits for that. */
@@ -62,6 +70,11 @@ public final class KnownTopics {
         byName.merge(copy.name(), copy, KnownTopics::unlessSmaller);
     }
 
+    /** How much of the governance log its copies rest on. */
+    public Sight sight() {
+        return sight;
+    }
+
     /** That copy, or the known one if it has more partitions. */
     public Topic atLeastAsKnown(Topic copy) {
         return unlessSmaller(copy, byName.getOrDefault(copy.name(), copy));
@@ -87,9 +100,7 @@ public final class KnownTopics {
 
     /** Call it every few seconds, so that an outage finds no old copy even where no client has asked for long. */
     public void keepUp() {
-        if (isInOutage || !byName.isEmpty()) {
-            var _ = look();
-        }
+        var _ = look();
     }
 
     /** Completes with whether a quorum has answered a look that began after this call. It never fails. */
@@ -127,22 +138,30 @@ public final class KnownTopics {
 
     /** Only a quorum can take partitions away, by showing that a recovery has lost a growth. */
     private CompletableFuture<Boolean> readTheLog() {
+        long beganAtNanos = System.nanoTime();
         return client.governance().read(this::copiesIn).thenCompose(read -> {
             if (!read.possiblyStale()) {
-                read.value().forEach(topic -> byName.put(topic.name(), topic));
+                read.value().topics.forEach(topic -> byName.put(topic.name(), topic));
+                sight = new Sight(read.value().grownAtHeight, OptionalLong.of(beganAtNanos));
                 return CompletableFuture.completedFuture(true);
             }
             // That log may rest on retired keys alone.
             return client.governance().readProven(this::copiesIn).thenApply(copies -> {
-                copies.forEach(copy -> byName.merge(copy.name(), copy, (known, _) -> unlessSmaller(copy, known)));
+                copies.topics.forEach(
+                        copy -> byName.merge(copy.name(), copy, (known, _) -> unlessSmaller(copy, known)));
+                sight = new Sight(Math.max(sight.grownAtHeight, copies.grownAtHeight), sight.confirmedAtNanos);
                 return false;
             });
         });
     }
 
-    private List<Topic> copiesIn(Catalog catalog) {
-        return byName.keySet().stream()
-                .flatMap(name -> catalog.everCreated(name).stream())
-                .toList();
+    private record Copies(List<Topic> topics, long grownAtHeight) {}
+
+    private Copies copiesIn(Catalog catalog) {
+        return new Copies(
+                byName.keySet().stream()
+                        .flatMap(name -> catalog.everCreated(name).stream())
+                        .toList(),
+                catalog.placements().lastGrowthUpTo(catalog.head().height()));
     }
 }

@@ -9,10 +9,10 @@ import java.util.function.Supplier;
 
 /** Answers a connection that ends its output without a byte, as a gateway's probe does. It steps aside for any other. */
 final class ProbeAnswer extends ChannelInboundHandlerAdapter {
-    private final Supplier<GatewayStanding> standing;
+    private final Supplier<ProbeReport> report;
 
-    ProbeAnswer(Supplier<GatewayStanding> standing) {
-        this.standing = standing;
+    ProbeAnswer(Supplier<ProbeReport> report) {
+        this.report = report;
     }
 
     @Override
@@ -30,8 +30,7 @@ final class ProbeAnswer extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {standing.get().code}))
-                    .addListener(_ -> context.close());
+            context.writeAndFlush(Unpooled.wrappedBuffer(report.get().encode())).addListener(_ -> context.close());
         } else {
             context.fireUserEventTriggered(event);
         }

@@ -27,7 +27,7 @@ public interface RequestHandler {
         /** Called at each login. Fails with {@link ServedElsewhereException} if the user must be turned away. */
         CompletableFuture<Void> admit(ClientProfile profile);
 
-        GatewayStanding standing();
+        ProbeReport report();
 
         /** @param thread the connection's */
         RequestHandler open(

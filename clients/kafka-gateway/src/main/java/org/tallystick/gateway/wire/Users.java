@@ -23,6 +23,7 @@ import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.tallystick.config.AtomicFile;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.ConfigException;
 import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.roster.Names;
 
@@ -83,6 +84,23 @@ public record Users(Path file) {
             }
         }
         return new Contents(entries, wrongLines);
+    }
+
+    /** Those of its users that can be read. No other can log in. */
+    public List<ClientProfile> profiles() {
+        var profiles = new ArrayList<ClientProfile>();
+        try {
+            for (Entry user : read().entries().values()) {
+                try {
+                    profiles.add(ClientProfile.read(file.resolveSibling(user.profile())));
+                } catch (ConfigException _) {
+                    // That user's login reports it.
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return profiles;
     }
 
     /** As bytes, so that a note in any encoding is written back as it was. */

@@ -38,8 +38,8 @@ class UserSharesTest implements RequestHandler.Source {
     }
 
     @Override
-    public GatewayStanding standing() {
-        return GatewayStanding.IDLE;
+    public ProbeReport report() {
+        return new ProbeReport(GatewayStanding.IDLE, 0);
     }
 
     @Override

@@ -19,7 +19,9 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.ledger.log.Retention;
 
 /** Follows docs/guides/from-kafka.md, with the settings that it gives MirrorMaker 2, from Kafka's own broker. */
 final class MirrorRun {
@@ -42,9 +44,10 @@ final class MirrorRun {
                 Admin exchange = Admin.create(stage.rig.settings(atGateways));
                 var producer = stage.rig.producer(atKafka)) {
             old.createTopics(List.of(new NewTopic("orders", PARTITIONS, (short) 1)
-                            .configs(Map.of("retention.ms", "7776000000"))))
+                            .configs(Map.of("retention.ms", "7776000000", "retention.bytes", "8388608"))))
                     .all()
                     .get();
+            abortATransaction(atKafka);
             IntConsumer send = n -> producer.send(
                     new ProducerRecord<>("orders", n % PARTITIONS, yesterdayMillis + n, "key " + n, "message " + n));
             IntStream.range(0, 300).forEach(send);
@@ -56,6 +59,14 @@ final class MirrorRun {
 
             stage.feedThroughFaults(300, 900, send);
             assertCopied(900);
+            ProgramStage.await(
+                    "MirrorMaker's progress had reached the old cluster's ends",
+                    () -> stage.rig.log("customs.billing.mirror-offsets").stream()
+                                    .filter(progress -> progress.text().equals("{\"offset\":301}"))
+                                    .map(progress -> Utils.utf8(progress.key()))
+                                    .distinct()
+                                    .count()
+                            == PARTITIONS);
 
             old.alterConsumerGroupOffsets(
                             "billing",
@@ -63,7 +74,7 @@ final class MirrorRun {
                                     .boxed()
                                     .collect(Collectors.toMap(
                                             index -> new TopicPartition("orders", index),
-                                            _ -> new OffsetAndMetadata(290))))
+                                            _ -> new OffsetAndMetadata(292))))
                     .all()
                     .get();
             ProgramStage.await(
@@ -84,6 +95,18 @@ final class MirrorRun {
         }
     }
 
+    /** It takes the first two offsets of each partition. */
+    private void abortATransaction(String atKafka) {
+        try (var producer = stage.rig.producer(atKafka, "transactional.id=aborted")) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            IntStream.range(0, PARTITIONS)
+                    .forEach(index -> producer.send(new ProducerRecord<>("orders", index, "key", "aborted")));
+            producer.flush();
+            producer.abortTransaction();
+        }
+    }
+
     private void assertCopied(int count) {
         assertThat(stage.awaitLog(COPY, count)).hasSize(count).allSatisfy(copy -> {
             long n = copy.offset() * PARTITIONS + copy.partition();
@@ -91,8 +114,8 @@ final class MirrorRun {
             assertThat(copy.key()).asString(StandardCharsets.UTF_8).isEqualTo("key " + n);
             assertThat(copy.content().timestampMillis()).isEqualTo(yesterdayMillis + n);
         });
-        assertThat(stage.rig.client.topic(COPY).join().retention().millis())
-                .isEqualTo(Duration.ofDays(90).toMillis());
+        assertThat(stage.rig.client.topic(COPY).join().retention())
+                .isEqualTo(new Retention(Duration.ofDays(90).toMillis(), Retention.UNLIMITED));
     }
 
     private String settingsInTheGuide() throws IOException {
@@ -113,6 +136,9 @@ final class MirrorRun {
                 log.dirs=kafka-data
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                transaction.state.log.num.partitions=1
                 """.formatted(kafka, GatewayRig.freePort()));
         stage.startJava(
                         "kafka",

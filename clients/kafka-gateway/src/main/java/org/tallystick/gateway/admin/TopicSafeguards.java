@@ -1,0 +1,61 @@
+package org.tallystick.gateway.admin;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.CreateTopic;
+
+/** Keeps the topics that Kafka's frameworks create unasked from harming the member's other apps, or showing this one's secrets. */
+final class TopicSafeguards {
+    /** Where MirrorMaker and, as a rule, Connect keep their connectors. */
+    private static final Pattern OF_CONNECTORS = Pattern.compile("mm2-configs\\..*\\.internal|.*connect-configs");
+
+    private TopicSafeguards() {}
+
+    /** Gives the command to send in place of this one, or fails with Kafka's error. */
+    static CompletableFuture<CreateTopic> applyTo(CreateTopic command, CreatableTopic asked, GatewayApp app) {
+        if (app.keepsRegistersIn(command.name())) {
+            return CompletableFuture.failedFuture(
+                    new InvalidTopicException("That name is kept for the registers of the member's apps."));
+        }
+        var settings = new TopicSettings(asked.configs(), app.policy().timestampLead());
+        // Each app has its own groups, so two apps' workers would not share the connectors out, but each run them all.
+        AppSet itself = AppSet.of(app.name());
+        CreateTopic kept = OF_CONNECTORS.matcher(command.name()).matches() && !settings.sayWhoMayUseIt()
+                ? command.with(new Access(itself, itself))
+                : command;
+        return kept.isEncrypted() || settings.sayWhetherToEncrypt() || !app.hasItsMembersSecret()
+                ? CompletableFuture.completedFuture(kept)
+                : encryptIfItReadsSecrets(kept, app);
+    }
+
+    /** Frameworks copy what they read into changelogs and dead letters, whose topics they create before they have read anything. */
+    private static CompletableFuture<CreateTopic> encryptIfItReadsSecrets(CreateTopic command, GatewayApp app) {
+        return app.client().listTopics().thenApply(all -> {
+            if (all.topics().stream().anyMatch(topic -> topic.name().equals(command.name()))) {
+                return command;
+            }
+            if (all.possiblyStale()) {
+                throw KafkaErrors.timedOut();
+            }
+            if (all.topics().stream().noneMatch(topic -> topic.isEncrypted() && app.lists(topic))) {
+                return command;
+            }
+            AppSet readers = command.readers();
+            if (readers != null && !readers.isWithin(AppSet.of(app.member()))) {
+                // Those readers may have no keys.
+                throw new PolicyViolationException(
+                        app.name() + " can read encrypted topics, and every member could see what it copies into '"
+                                + command.name()
+                                + "'. Create the topic with tallystick.encrypted set to true or false, or start the gateway with --encrypted.");
+            }
+            return command.encrypted();
+        });
+    }
+}

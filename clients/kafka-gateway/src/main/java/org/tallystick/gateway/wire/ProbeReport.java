@@ -1,0 +1,27 @@
+package org.tallystick.gateway.wire;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+
+/**
+ * What a gateway tells the others of its cluster.
+ *
+ * @param grownAtHeight the latest that any of its apps has seen. See {@link KnownTopics.Sight}
+ */
+public record ProbeReport(GatewayStanding standing, long grownAtHeight) {
+    /** @throws EOFException if the stream is empty, as from a proxy whose gateway is dead */
+    public static ProbeReport readFrom(InputStream answer) throws IOException {
+        GatewayStanding standing = GatewayStanding.of(new DataInputStream(answer).readByte());
+        // A gateway of format level 2 ends here.
+        byte[] rest = answer.readNBytes(Long.BYTES);
+        return new ProbeReport(standing, rest.length < Long.BYTES ? 0 : new ByteReader(rest).i64());
+    }
+
+    byte[] encode() {
+        return new ByteWriter().u8(standing.code).i64(grownAtHeight).toArray();
+    }
+}

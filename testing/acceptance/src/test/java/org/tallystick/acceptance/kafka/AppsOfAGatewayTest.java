@@ -1,0 +1,115 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.client.NarrowLink;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterFile;
+import org.tallystick.gateway.wire.Users;
+
+/** Which apps a gateway takes on, and what it lets them create. */
+@SuppressWarnings("NullAway.Init")
+class AppsOfAGatewayTest {
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig rig;
+    private final int port = GatewayRig.freePort();
+
+    @BeforeAll
+    static void start() {
+        rig = GatewayRig.withNodesInThisJvm(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    @Test
+    void anAppThatCanReadSecretsGetsAPlainTopicOnlyIfItSaysSo() throws Exception {
+        try (var admin = Admin.create(rig.settings())) {
+            create(admin, "earlier", Map.of());
+            String member = rig.exchange.roster().memberName(0);
+            rig.tally("keys announce --authority exchange/" + member
+                            + "/authority.key --roster " + rig.exchange.folder().rosterFile())
+                    .finish()
+                    .succeeded();
+create(admin, "secrets", Map.of("tallystick.encrypted", "true"));
+
+            create(admin, "changelog", Map.of());
+            assertThat(rig.client.topic("changelog").join().isEncrypted()).isTrue();
+            assertThat(rig.client.topic("earlier").join().isEncrypted()).isFalse();
+            assertThatThrownBy(() -> create(admin, "shared", Map.of("tallystick.readers", "*")))
+                    .hasCauseInstanceOf(PolicyViolationException.class)
+                    .hasMessageContaining("--encrypted");
+            assertThatThrownBy(() -> create(admin, "earlier", Map.of())).hasCauseInstanceOf(TopicExistsException.class);
+            create(admin, "plain", Map.of("tallystick.encrypted", "false"));
+            assertThat(rig.client.topic("plain").join().isEncrypted()).isFalse();
+        }
+    }
+
+    private static void create(Admin admin, String name, Map<String, String> settings) throws Exception {
+        admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(settings)))
+                .all()
+                .get();
+    }
+
+    @Test
+    void anAppsSecondKeyIsTurnedAwayUntilNoUserHasTheFirst() throws Exception {
+        var users = new Users(folder.resolve("users"));
+        users.set("old", "secret", Files.move(rig.newProfile(0, "desk"), folder.resolve("old.profile")));
+        users.set("new", "secret", rig.newProfile(0, "desk"));
+        try (var gateway = rig.startGatewayWithPasswords(port)) {
+            logIn("old");
+
+            assertThatThrownBy(() -> logIn("new")).isInstanceOf(IOException.class);
+            gateway.awaitOutput("under other keys");
+
+            assertThat(users.remove("old")).isTrue();
+            logIn("new");
+        }
+    }
+
+    private void logIn(String user) throws Exception {
+        try (var client = rig.connectOverTls(port, "127.0.0.1")) {
+            client.beginHandshake();
+            client.sendPassword(user, "secret");
+            client.receive();
+        }
+    }
+
+    @Test
+    void aStandbyAtWhichNobodyHasLoggedInTakesOverFromAHolderThatIsCutOff() throws Exception {
+        rig.addUser("ana");
+        int holderPort = GatewayRig.freePort();
+        String cluster = "--cluster 127.0.0.1:" + holderPort + ",localhost:" + port;
+        try (var line = new NarrowLink(1 << 30)) {
+            ClientProfile far = line.behind(ClientProfile.read(folder.resolve("ana.profile")));
+            RosterFile.write(folder.resolve("far.json"), far.roster());
+            far.write(folder.resolve("far.profile"), folder.resolve("far.json"));
+            try (var _ = rig.startGateway(holderPort, folder.resolve("far.profile"), cluster)
+                            .awaitOutput("This gateway serves");
+                    var standby = rig.startGatewayWithPasswords(port, cluster).awaitOutput("serves an app")) {
+                line.cut();
+
+                assertThat(standby.awaitOutput("This gateway serves").errorOutput())
+                        .contains("/ana now");
+            }
+        }
+    }
+}

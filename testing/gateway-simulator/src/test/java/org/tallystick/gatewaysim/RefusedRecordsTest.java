@@ -1,0 +1,65 @@
+package org.tallystick.gatewaysim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+
+/** Records that the gateway must not log as they are. */
+class RefusedRecordsTest extends GatewayStory {
+    @Test
+    void aRecordWithTooManyHeadersGetsAnErrorThatNoClientRetries() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+
+        assertThat(produce(gateway, withHeaders(Collections.nCopies(1025, "name"))))
+                .isEqualTo(Errors.INVALID_RECORD);
+        assertThat(produce(gateway, withHeaders(Collections.nCopies(1024, "name"))))
+                .isEqualTo(Errors.NONE);
+    }
+
+    /** Kafka's parser turns bytes that are not UTF-8 into that character. */
+    @Test
+    void soDoesOneWhoseHeadersNameHasBeenAltered() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+        String altered = Utils.utf8("gebühr".getBytes(StandardCharsets.ISO_8859_1));
+
+        assertThat(produce(gateway, withHeaders(List.of(altered)))).isEqualTo(Errors.INVALID_RECORD);
+        assertThat(produce(gateway, withHeaders(List.of("gebühr")))).isEqualTo(Errors.NONE);
+    }
+
+    private static ProduceRequestData withHeaders(List<String> names) {
+        RecordHeader[] headers =
+                names.stream().map(name -> new RecordHeader(name, new byte[0])).toArray(RecordHeader[]::new);
+        return SimulatedProducer.requestFor(
+                TOPIC,
+                0,
+                MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, new byte[1], new byte[1], headers)));
+    }
+
+    @Test
+    void aConnectorsPasswordStaysOutOfAPlainTopic() {
+        SimulatedGateway gateway = startGateway(0);
+        assertThat(create(gateway, TOPIC, 1, Map.of("cleanup.policy", "compact")))
+                .isEqualTo(Errors.NONE);
+        String settings = """
+         {"properties":{"name":"copy","target.sasl.jaas.config":"PlainLoginModule required password=\\"hunter2\\";"}}""";
+        String indirect = settings.replace("hunter2", "${file:secrets:gateway}");
+
+        assertThat(produce(gateway, plainBatch(settings))).isEqualTo(Errors.POLICY_VIOLATION);
+        assertThat(produce(gateway, plainBatch(indirect))).isEqualTo(Errors.NONE);
+        assertThat(log()).containsExactly(indirect);
+    }
+}
