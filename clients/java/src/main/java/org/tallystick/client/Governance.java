@@ -1,4 +1,5 @@
 package org.tallystick.client;
+import org.tallystick.ledger.governance.AssignRows;
 
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -92,7 +93,10 @@ public final class Governance {
         return client.call(() -> driver.engine.admin().request(new DeletionRequest(topic)));
     }
 
-    /** For a proposal that was signed elsewhere. */
+    /** Raises the member's budget of publisher IDs in a topic, out of its stock. A publisher does that by itself once it is refused. */
+public CompletableFuture<Void> assign(AssignRows command) { return client.call(() -> driver.engine.admin().assign(command)); }
+
+/** For a proposal that was signed elsewhere. */
     public CompletableFuture<Decision> submit(OpenMotion signed) {
         return client.call(() -> driver.engine.admin().propose(signed).thenCompose(spread()::confirm));
     }

@@ -407,7 +407,7 @@ public final class AdminEngine {
                         + ". Make and sign another charter."));
     }
 
-    CompletableFuture<Void> assign(AssignRows command) {
+    public CompletableFuture<Void> assign(AssignRows command) {
         var result = new CompletableFuture<Void>();
         logCommand(command, result, (catalog, height) -> result.complete(null));
         return result;

@@ -1,4 +1,5 @@
 package org.tallystick.gateway.produce;
+import org.tallystick.ledger.log.Limits;
 
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -36,18 +37,17 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 
 /**
- * The few expiring publisher IDs that all of an app's idempotent producers share. A partition has room for only so many, and
+ * The expiring publisher IDs that all of an app's idempotent producers share. A partition has room for only so many, and
  * Kafka's producers come in any number. So in each partition an ID passes from one {@link SequenceRun} to the next, as soon as all of
  * the earlier one is acknowledged. Nobody is ever refused for lack of one.
  *
  * <p>IDs are drawn afresh at half their life, so whatever is sent under one can be sent again for as long. Its thread does all.
  */
 final class SharedIds {
-    /** With the IDs that are about to expire, this fits the least budget that an app has in a partition. */
-    private static final int IDS_PER_PARTITION = 8;
+    
 
     /** An ID under which a batch has failed is not passed on, and this bounds its replacements. */
-    private static final int MAX_IDS = 64;
+    private static final int MAX_REPLACEMENTS = 56;
 
     /** A quorum of members must stop their nodes, report, sign and enact. */
     private static final Duration SHORTER_THAN_A_RECOVERY = Duration.ofSeconds(2);
@@ -69,7 +69,8 @@ final class SharedIds {
         final Id id;
         final StepQueue takers = new StepQueue(thread);
         int waiting;
-        long takenAt;
+long usedAt;
+        
         long heldSinceNanos;
         boolean differsFromTheLog;
 
@@ -104,6 +105,7 @@ final class SharedIds {
     private final RecoveryLimit recoveryLimit;
     private final Executor thread;
     private final long halfLifeMillis;
+private final IdAllowances allowances;
     private final Map<Id, Publisher> publishers = new HashMap<>();
 
     /** No list is empty. A partition's further IDs follow from its first, which is {@link #first} unless it is dated ahead. */
@@ -111,7 +113,8 @@ final class SharedIds {
 
     private final Set<TopicPartition> askedForTime = new HashSet<>();
     private Id first = new Id(0, 0);
-    private long runsBegun;
+private long uses;
+    
 
     SharedIds(GatewayApp app, ServingClaim claim, RecoveryLimit recoveryLimit, Executor thread, Duration halfLife) {
         this.app = app;
@@ -119,6 +122,7 @@ final class SharedIds {
         this.claim = claim;
         this.recoveryLimit = recoveryLimit;
         this.thread = thread;
+this.allowances = new IdAllowances(app, thread);
         this.halfLifeMillis = halfLife.toMillis();
     }
 
@@ -189,7 +193,7 @@ final class SharedIds {
             Function<SequenceRun, CompletableFuture<T>> begin) {
         Slot slot = choose(partition, isNewcomer);
         slot.waiting++;
-        slot.takenAt = ++runsBegun;
+        slot.usedAt = ++uses;
         return slot.takers
                 .then(() -> {
                     if (slot.isKept()) {
@@ -235,7 +239,7 @@ final class SharedIds {
     boolean maySpare(TopicPartition partition, SequenceRun run) {
         List<Slot> all = slots.getOrDefault(partition, List.of());
         return all.stream().noneMatch(slot -> slot.id.equals(run.id))
-                || all.stream().filter(Slot::isKept).count() < IDS_PER_PARTITION / 2;
+                || all.stream().filter(Slot::isKept).count() < IdAllowances.LEAST / 2;
     }
 
     private Slot choose(TopicPartition partition, boolean isNewcomer) {
@@ -248,11 +252,11 @@ final class SharedIds {
         }
         Optional<Slot> best = all.stream()
                 .filter(Slot::isUsable)
-                .min(Comparator.comparing((Slot slot) -> !slot.isIdle()).thenComparingLong(slot -> slot.takenAt));
-        if (best.isPresent() && (best.get().isFreeFor(isNewcomer) || all.size() >= IDS_PER_PARTITION)) {
-            return best.get();
-        }
-        if (all.size() == MAX_IDS) {
+                .min(Comparator.comparing((Slot slot) -> !slot.isIdle()).thenComparingLong(slot -> slot.usedAt));
+        if (best.isPresent() && (best.get().isFreeFor(isNewcomer) || (isNewcomer && all.size() >= IdAllowances.LEAST))) { return best.get(); }
+int allowed = allowances.in(partition);
+if (best.isPresent() && all.size() >= allowed) { allowances.askForMore(partition); return best.get(); }
+if (all.size() >= allowed + MAX_REPLACEMENTS) {
             throw tryAgain();
         }
         Id itsFirst = firstIn(partition);
@@ -302,7 +306,7 @@ final class SharedIds {
     }
 
     private Id newIdAt(long timeMillis) {
-        return new Id(RANDOM.nextLong(PublisherId.INSTANCES - MAX_IDS), timeMillis + 2 * halfLifeMillis);
+        return new Id(RANDOM.nextLong(PublisherId.INSTANCES - Limits.MAX_ROWS_PER_MEMBER), timeMillis + 2 * halfLifeMillis);
     }
 
     private static NotEnoughReplicasException tryAgain() {
@@ -313,6 +317,7 @@ final class SharedIds {
     private void renew() {
         long now = nowMillis();
         first = newIdAt(now);
+allowances.forget();
         // An ID that is dated ahead keeps its row until true time has caught up, so it is not replaced before then.
         slots.values().removeIf(all -> isPastHalfLife(all.getFirst().id));
         publishers.keySet().stream()
@@ -332,7 +337,10 @@ final class SharedIds {
     }
 
     PinnedBatch pin(Id id, TopicPartition partition, long firstSequence, List<Content> contents) {
-        return new PinnedBatch(client, publisherOf(id), partition, firstSequence, contents);
+        List<Slot> all = slots.getOrDefault(partition, List.of());
+long index = id.instance - firstIn(partition).instance;
+if (index >= 0 && index < all.size()) { all.get((int) index).usedAt = ++uses; }
+return new PinnedBatch(client, publisherOf(id), partition, firstSequence, contents);
     }
 
     /** If so, no slice of an earlier gateway can follow it under that ID in that partition. */
