@@ -1,4 +1,5 @@
 package org.tallystick.gateway;
+import java.util.List;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -192,11 +193,20 @@ final class RequestRouter implements RequestHandler {
                         software,
                         request,
                         holder,
-                        Stream.concat(Stream.of(peers.own()), peers.listed().stream())
+                        Stream.concat(Stream.of(peers.own()), peersFor(request).stream())
                                 .toList()));
     }
 
-    /** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */
+    /**
+ * P8: producers and consumers keep the list for minutes, in which a gateway that is down may become the only one. Admin clients, which
+ * name no topic here, would wait for every broker on it.
+ */
+private List<Address> peersFor(AbstractRequest request) {
+ boolean namesTopics = request instanceof MetadataRequest metadata && !metadata.isAllTopics() && !metadata.data().topics().isEmpty();
+ return namesTopics ? peers.others() : peers.listed();
+}
+
+/** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */
     private CompletableFuture<ApiMessage> sendAway() {
         inflow.pauseUntil(new CompletableFuture<>());
         inflow.hangUp();

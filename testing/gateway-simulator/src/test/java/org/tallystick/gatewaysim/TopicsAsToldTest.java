@@ -1,4 +1,5 @@
 package org.tallystick.gatewaysim;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -151,4 +152,19 @@ class TopicsAsToldTest extends GatewayStory {
         assertThat(exchange.context().checker().placedTopic(name).orElseThrow().access())
                 .isEqualTo(new Access(itself, itself));
     }
+
+@Test void aStandbyThatHasLongBeenFrozenIsListedForProducersAndNotForAdminClients() {
+ SimulatedGateway holder = startGateway(0);
+ SimulatedGateway standby = startGateway(1);
+ createTopic(holder, 1, Duration.ofDays(1));
+ standby.isFrozen = true;
+ pass(Duration.ofSeconds(20));
+
+ assertThat(brokersIn(askAboutTheTopic(holder))).contains(standby.toString());
+ assertThat(brokersIn(ask(holder, new MetadataRequestData(), 12))).containsExactly(holder.toString());
+}
+
+private List<String> brokersIn(CompletableFuture<ApiMessage> answer) {
+ return this.<MetadataResponseData>await(answer).brokers().stream().map(MetadataResponseBroker::host).toList();
+}
 }

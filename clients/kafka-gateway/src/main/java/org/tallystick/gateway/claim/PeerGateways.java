@@ -91,7 +91,7 @@ public final class PeerGateways {
         return gateway != null && others.contains(gateway);
     }
 
-    /** Those that clients are told of. A client keeps that list for minutes, so one that has only stalled stays on it. */
+    /** Those that every client is told of. A client keeps that list for minutes, so one that has only stalled stays on it. */
     public List<Address> listed() {
         return others.stream()
                 .filter(peer -> switch (stateOf(peer)) {
