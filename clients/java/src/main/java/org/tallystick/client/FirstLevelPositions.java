@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,22 +10,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.FirstLevelChoice.OfKey;
+import org.tallystick.client.FirstLevelRegisters.LastValue;
+import org.tallystick.client.FirstLevelRegisters.RegisterOfKeys;
 import org.tallystick.client.GroupTable.Row;
 import org.tallystick.client.model.Bookmarks;
-import org.tallystick.client.model.ClientException;
-import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.Gap;
-import org.tallystick.client.model.LogSpan;
-import org.tallystick.client.model.Message;
-import org.tallystick.client.model.MessageHandler;
-import org.tallystick.client.model.Start;
-import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
@@ -36,19 +27,11 @@ import org.tallystick.ledger.roster.AppId;
 /**
  * Reads the positions that were stored at format level 1, from which a {@link PositionStore} starts. They belonged to a pair of keys,
  * so an app may have several for one group. {@link FirstLevelChoice} picks one.
- *
- * <p>No index finds another key's writes. So a client reads its member's registers once, as far as the first app-wide write in each
- * partition. No client of level 1 can have written after that.
  */
 final class FirstLevelPositions {
     // The registers' names begin with these, at every level.
     static final String READER_PREFIX = "group/";
     static final String TABLE_PREFIX = "groups/";
-
-    private record RegisterOfKeys(AppId app, String name) {}
-
-    /** @param firstMillis the time of the register's first write that is still kept */
-    private record LastValue(byte[] bytes, long firstMillis, long timeMillis) {}
 
     /** One group's positions under one pair of keys. */
     private record GroupOfKeys(AppId app, String group) {}
@@ -80,95 +63,22 @@ final class FirstLevelPositions {
 
     private synchronized CompletableFuture<Inherited> inherited() {
         if (inherited == null || inherited.isCompletedExceptionally()) {
-            var values = new ConcurrentHashMap<RegisterOfKeys, LastValue>();
-            inherited = client.topic(Register.topicOf(
-                            client.roster().memberName(client.app().member())))
-                    .thenCompose(topic -> CompletableFuture.allOf(IntStream.range(0, topic.partitionCount())
-                            .mapToObj(index -> collect(new TopicPartition(topic.name(), index), values))
-                            .toArray(CompletableFuture<?>[]::new)))
-                    .exceptionallyCompose(error -> Register.isMissing(error)
-                            ? CompletableFuture.completedFuture(null)
-                            : CompletableFuture.failedFuture(error))
-                    .thenCompose(collected -> FormerKeys.revokedAmong(otherKeysIn(values.keySet()), client))
-                    .thenApply(revoked -> choose(values, revoked));
+            inherited = client.firstLevelRegisters.all().thenCompose(all -> {
+                var values = new HashMap<>(all);
+                values.keySet()
+                        .removeIf(register -> !register.name().startsWith(READER_PREFIX)
+                                && !register.name().startsWith(TABLE_PREFIX));
+                return FormerKeys.revokedAmong(otherKeysIn(values.keySet()), client)
+                        .thenApply(revoked -> choose(values, revoked));
+            });
         }
         return inherited;
     }
 
-    private CompletableFuture<Void> collect(TopicPartition partition, Map<RegisterOfKeys, LastValue> values) {
-        return client.spanOfOffsets(partition).thenCompose(span -> {
-            if (span.possiblyStale()) {
-                throw new ClientException(
-                        Failure.UNAVAILABLE,
-                        "Too few members answered to be sure of what " + partition
-                                + " holds. Check their status, then try again.");
-            }
-            long first = span.start().nextOffset();
-            return !span.holds(first)
-                    ? CompletableFuture.completedFuture(null)
-                    : client.receiptOfLogged(partition, first)
-                            .thenCompose(oldest -> oldest.isPresent()
-                                            && oldest.get().publisher().isAppWide()
-                                    ? CompletableFuture.completedFuture(null)
-                                    : scan(partition, span, values));
-        });
-    }
-
-    private CompletableFuture<Void> scan(
-            TopicPartition partition, LogSpan span, Map<RegisterOfKeys, LastValue> values) {
-        var done = new CompletableFuture<Void>();
-        long end = span.end().nextOffset();
-        Subscriber subscriber = client.newSubscriber(new MessageHandler() {
-            @Override
-            public void onMessage(Message message) {
-                if (!done.isDone() && !message.publisher().isAppWide()) {
-                    keepIfOwn(message, values);
-                }
-                if (message.publisher().isAppWide() || message.offset() + 1 >= end) {
-                    done.complete(null);
-                }
-            }
-
-            @Override
-            public void onGap(Gap gap) {
-                if (gap.toOffset() >= end) {
-                    done.complete(null);
-                }
-            }
-
-            @Override
-            public void onError(ClientException error) {
-                done.completeExceptionally(error);
-            }
-        });
-        return subscriber
-                .seek(partition, Start.offset(span.start().nextOffset()))
-                .thenCompose(sought -> client.call(() -> done))
-                .whenComplete((any, error) -> subscriber.close());
-    }
-
-    private void keepIfOwn(Message message, Map<RegisterOfKeys, LastValue> values) {
-        AppId writer = message.publisher().app();
-        if (!writer.name().equals(client.app().name())
-                || !message.topic().equals(Register.topicOf(message.publisherMember()))
-                || !message.publisher().isNamed()) {
-            return;
-        }
-        byte[] key = message.key();
-        byte[] value = message.value();
-        String name = key == null ? "" : new String(key, StandardCharsets.UTF_8);
-        if (name.startsWith(READER_PREFIX) || name.startsWith(TABLE_PREFIX)) {
-            values.merge(
-                    new RegisterOfKeys(writer, name),
-                    new LastValue(value == null ? new byte[0] : value, message.timeMillis(), message.timeMillis()),
-                    (first, last) -> new LastValue(last.bytes, first.firstMillis, last.timeMillis));
-        }
-    }
-
     private Set<Long> otherKeysIn(Set<RegisterOfKeys> registers) {
         return registers.stream()
-                .filter(register -> !register.app.equals(client.app()))
-                .map(register -> keyOf(register.app))
+                .filter(register -> !register.app().equals(client.app()))
+                .map(register -> keyOf(register.app()))
                 .collect(Collectors.toSet());
     }
 
@@ -181,15 +91,16 @@ final class FirstLevelPositions {
         var saved = new HashMap<GroupOfKeys, Bookmarks>();
         var all = new Inherited(new HashMap<>(), new HashSet<>(), new HashSet<>());
         values.forEach((register, value) -> {
-            all.registers.add(register.name);
+            all.registers.add(register.name());
             try {
-                if (register.name.startsWith(READER_PREFIX)) {
+                if (register.name().startsWith(READER_PREFIX)) {
                     saved.put(
-                            new GroupOfKeys(register.app, register.name.substring(READER_PREFIX.length())),
-                            Bookmarks.decode(value.bytes));
+                            new GroupOfKeys(register.app(), register.name().substring(READER_PREFIX.length())),
+                            Bookmarks.decode(value.bytes()));
                 } else {
-                    groupsIn(value.bytes)
-                            .forEach(row -> committed.put(new GroupOfKeys(register.app, row.getKey()), row.getValue()));
+                    groupsIn(value.bytes())
+                            .forEach(row ->
+                                    committed.put(new GroupOfKeys(register.app(), row.getKey()), row.getValue()));
                 }
             } catch (MalformedException | IllegalArgumentException noPositions) {
                 // A takeover before the first save wrote no value, and a stolen key may have written anything.

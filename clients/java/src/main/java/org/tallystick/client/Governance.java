@@ -1,5 +1,4 @@
 package org.tallystick.client;
-import org.tallystick.ledger.governance.AssignRows;
 
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.AssignRows;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -94,9 +94,11 @@ public final class Governance {
     }
 
     /** Raises the member's budget of publisher IDs in a topic, out of its stock. A publisher does that by itself once it is refused. */
-public CompletableFuture<Void> assign(AssignRows command) { return client.call(() -> driver.engine.admin().assign(command)); }
+    public CompletableFuture<Void> assign(AssignRows command) {
+        return client.call(() -> driver.engine.admin().assign(command));
+    }
 
-/** For a proposal that was signed elsewhere. */
+    /** For a proposal that was signed elsewhere. */
     public CompletableFuture<Decision> submit(OpenMotion signed) {
         return client.call(() -> driver.engine.admin().propose(signed).thenCompose(spread()::confirm));
     }

@@ -284,6 +284,14 @@ public final class Register implements AutoCloseable {
         }
     }
 
+    /** A write of format level 1, where each pair of keys had registers of its own. */
+    public record FormerValue(AppId writer, long timeMillis, byte[] bytes) {}
+
+    /** The last under this name and any of the app's keys, for an app-wide register that has never been written to go on from. */
+    public CompletableFuture<Optional<FormerValue>> formerValue() {
+        return client.firstLevelRegisters.lastValueOf(name);
+    }
+
     /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
         return latest(countWrites(), () -> partition().thenCompose(this::lastWriteIn), this::versionOf)

@@ -59,6 +59,7 @@ public final class TallyClient implements AutoCloseable {
     /** Its publishers and subscribers, to be told when it closes. */
     private final Set<Runnable> closers = ConcurrentHashMap.newKeySet(2);
 
+    final FirstLevelRegisters firstLevelRegisters = new FirstLevelRegisters(this);
     final FirstLevelPositions firstLevelPositions = new FirstLevelPositions(this);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();

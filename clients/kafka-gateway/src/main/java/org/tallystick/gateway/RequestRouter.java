@@ -1,6 +1,6 @@
 package org.tallystick.gateway;
-import java.util.List;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -198,15 +198,17 @@ final class RequestRouter implements RequestHandler {
     }
 
     /**
- * P8: producers and consumers keep the list for minutes, in which a gateway that is down may become the only one. Admin clients, which
- * name no topic here, would wait for every broker on it.
- */
-private List<Address> peersFor(AbstractRequest request) {
- boolean namesTopics = request instanceof MetadataRequest metadata && !metadata.isAllTopics() && !metadata.data().topics().isEmpty();
- return namesTopics ? peers.others() : peers.listed();
-}
+     * P8: producers and consumers keep the list for minutes, in which a gateway that is down may become the only one. Admin clients, which
+     * name no topic here, would wait for every broker on it.
+     */
+    private List<Address> peersFor(AbstractRequest request) {
+        boolean namesTopics = request instanceof MetadataRequest metadata
+                && !metadata.isAllTopics()
+                && !metadata.data().topics().isEmpty();
+        return namesTopics ? peers.others() : peers.listed();
+    }
 
-/** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */
+    /** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */
     private CompletableFuture<ApiMessage> sendAway() {
         inflow.pauseUntil(new CompletableFuture<>());
         inflow.hangUp();

@@ -1,34 +1,46 @@
 package org.tallystick.gatewaysim;
-import org.tallystick.ledger.governance.Topic;
-import org.junit.jupiter.api.Test;
-import org.tallystick.client.Register;
-import java.util.stream.IntStream;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.Register;
+import org.tallystick.ledger.governance.Topic;
+
 class ManyProducersTest extends GatewayStory {
- private static final int PRODUCERS = 200;
+    private static final int PRODUCERS = 200;
 
- @Test void theirBatchesWriteNothingToTheRegistersOnceEachHasAnId() {
-  SimulatedGateway gateway = startGateway(0);
-  createTopic(gateway, 1, Duration.ofDays(1));
-  IntStream.range(0, 5).forEach(sequence -> letAllSend(gateway, sequence));
-  long writes = writesOfRegisters();
+    @Test
+    void theirBatchesWriteNothingToTheRegistersOnceEachHasAnId() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+        IntStream.range(0, 5).forEach(sequence -> letAllSend(gateway, sequence));
+        long writes = writesOfRegisters();
 
-  letAllSend(gateway, 5);
+        letAllSend(gateway, 5);
 
-  assertThat(writesOfRegisters()).isPositive().isEqualTo(writes);
-  assertThat(log()).hasSize(6 * PRODUCERS).doesNotHaveDuplicates();
- }
+        assertThat(writesOfRegisters()).isPositive().isEqualTo(writes);
+        assertThat(log()).hasSize(6 * PRODUCERS).doesNotHaveDuplicates();
+    }
 
- private void letAllSend(SimulatedGateway gateway, int sequence) {
-  IntStream.range(0, PRODUCERS).mapToObj(producer -> ask(gateway, batch(producer, 0, sequence, producer + "/" + sequence), 9)).toList().forEach(this::await);
-  pass(Duration.ofSeconds(3));
- }
+    private void letAllSend(SimulatedGateway gateway, int sequence) {
+        IntStream.range(0, PRODUCERS)
+                .mapToObj(producer -> ask(gateway, batch(producer, 0, sequence, producer + "/" + sequence), 9))
+                .toList()
+                .forEach(this::await);
+        pass(Duration.ofSeconds(3));
+    }
 
- private long writesOfRegisters() {
-  Topic registers = exchange.context().checker().placedTopic(Register.topicOf(simulation.profile.roster().memberName(0))).orElseThrow();
-  return IntStream.range(0, registers.partitionCount()).boxed().flatMap(index -> exchange.context().messageRecord().log(registers.partitionId(index)).stream()).mapToLong(batch -> batch.slices().size()).sum();
- }
+    private long writesOfRegisters() {
+        Topic registers = exchange.context()
+                .checker()
+                .placedTopic(Register.topicOf(simulation.profile.roster().memberName(0)))
+                .orElseThrow();
+        return IntStream.range(0, registers.partitionCount())
+                .boxed()
+                .flatMap(index -> exchange.context().messageRecord().log(registers.partitionId(index)).stream())
+                .mapToLong(batch -> batch.slices().size())
+                .sum();
+    }
 }

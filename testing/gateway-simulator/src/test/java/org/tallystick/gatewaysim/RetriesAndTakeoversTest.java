@@ -126,11 +126,11 @@ class RetriesAndTakeoversTest extends GatewayStory {
         holder.isCutOffByItsNextSlice = true;
         var _ = ask(holder, plainBatch("2"), 9);
         pass(Duration.ofSeconds(10));
-assertThat(holder.isCutOff).isTrue();
+        assertThat(holder.isCutOff).isTrue();
         assertThat(produce(standby, plainBatch("2"))).isEqualTo(Errors.NONE);
         assertThat(produce(standby, plainBatch("3"))).isEqualTo(Errors.NONE);
         holder.deliverThatSlice();
-pass(Duration.ofSeconds(10));
+        pass(Duration.ofSeconds(10));
 
         assertThat(log()).containsExactly("1", "2", "3");
     }

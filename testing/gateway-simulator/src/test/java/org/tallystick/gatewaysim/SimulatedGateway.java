@@ -51,7 +51,7 @@ final class SimulatedGateway {
     private final GatewaySimulation simulation;
     private final Address address;
     private final ClientProfile profile;
-private Runnable heldUp = () -> {};
+    private Runnable heldUp = () -> {};
     private final List<SimulatedConnection> connections = new ArrayList<>();
 
     SimulatedGateway(GatewaySimulation simulation, Address address) {
@@ -104,22 +104,33 @@ private Runnable heldUp = () -> {};
                 });
     }
 
-    void deliverThatSlice() { heldUp.run(); }
+    void deliverThatSlice() {
+        heldUp.run();
+    }
 
-private Connection holdingUpASlice(SimulatedConnection connection) {
+    private Connection holdingUpASlice(SimulatedConnection connection) {
         return new Connection() {
-private boolean isHeldUp;
+            private boolean isHeldUp;
 
             @Override
             public void send(ToNode message) {
                 if (isCutOffByItsNextSlice && message instanceof ToNode.Publish) {
-                    isCutOffByItsNextSlice = false; isHeldUp = true; heldUp = () -> connection.send(message); connections.remove(connection); cutOff(); } else if (!isHeldUp) {
+                    isCutOffByItsNextSlice = false;
+                    isHeldUp = true;
+                    heldUp = () -> connection.send(message);
+                    connections.remove(connection);
+                    cutOff();
+                } else if (!isHeldUp) {
                     connection.send(message);
                 }
             }
 
             @Override
-            public void close() { if (!isHeldUp) { connection.close(); } }
+            public void close() {
+                if (!isHeldUp) {
+                    connection.close();
+                }
+            }
         };
     }
 

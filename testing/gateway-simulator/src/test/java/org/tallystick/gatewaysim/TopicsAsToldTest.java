@@ -1,5 +1,4 @@
 package org.tallystick.gatewaysim;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartiti
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -153,18 +153,21 @@ class TopicsAsToldTest extends GatewayStory {
                 .isEqualTo(new Access(itself, itself));
     }
 
-@Test void aStandbyThatHasLongBeenFrozenIsListedForProducersAndNotForAdminClients() {
- SimulatedGateway holder = startGateway(0);
- SimulatedGateway standby = startGateway(1);
- createTopic(holder, 1, Duration.ofDays(1));
- standby.isFrozen = true;
- pass(Duration.ofSeconds(20));
+    @Test
+    void aStandbyThatHasLongBeenFrozenIsListedForProducersAndNotForAdminClients() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 1, Duration.ofDays(1));
+        standby.isFrozen = true;
+        pass(Duration.ofSeconds(20));
 
- assertThat(brokersIn(askAboutTheTopic(holder))).contains(standby.toString());
- assertThat(brokersIn(ask(holder, new MetadataRequestData(), 12))).containsExactly(holder.toString());
-}
+        assertThat(brokersIn(askAboutTheTopic(holder))).contains(standby.toString());
+        assertThat(brokersIn(ask(holder, new MetadataRequestData(), 12))).containsExactly(holder.toString());
+    }
 
-private List<String> brokersIn(CompletableFuture<ApiMessage> answer) {
- return this.<MetadataResponseData>await(answer).brokers().stream().map(MetadataResponseBroker::host).toList();
-}
+    private List<String> brokersIn(CompletableFuture<ApiMessage> answer) {
+        return this.<MetadataResponseData>await(answer).brokers().stream()
+                .map(MetadataResponseBroker::host)
+                .toList();
+    }
 }

@@ -30,7 +30,10 @@ record ClaimHolder(
     private static final SecureRandom RANDOM = new SecureRandom();
 
     static ClaimHolder of(Version version) {
-        byte[] value = version.value();
+        return of(version.value());
+    }
+
+    static ClaimHolder of(byte @Nullable [] value) {
         try {
             return value == null ? UNKNOWN : decode(value);
         } catch (MalformedException e) {

@@ -495,27 +495,28 @@ public final class ServingClaim {
     private CompletableFuture<Void> inherit(Version last) {
         if (last.writes() == 0) {
             // At format level 1 the register belonged to the keys. Its writes lie in the same partition.
-            return app.client()
-                    .register(REGISTER)
-                    .read()
-                    .thenCompose(value -> handover.restore(
-                            value.map(ClaimHolder::decode)
-                                    .orElse(ClaimHolder.UNKNOWN)
-                                    .handover(),
-                            thread));
+            return register.formerValue()
+                    .thenCompose(former -> former.map(value -> inherit(
+                                    ClaimHolder.of(value.bytes()),
+                                    value.writer().equals(app.id()),
+                                    value.timeMillis()))
+                            .orElseGet(() -> inherit(ClaimHolder.UNKNOWN, true, 0)));
         }
         ClaimHolder holder = ClaimHolder.of(last);
-        if (holder.key() == key) {
-            return handover.restore(holder.handover(), thread);
-        }
-        return DONE.thenRunAsync(() -> inheritFromOtherKeys(last), thread);
+        return inherit(holder, holder.key() == key, last.timeMillis());
+    }
+
+    private CompletableFuture<Void> inherit(ClaimHolder holder, boolean hadTheseKeys, long timeMillis) {
+        return hadTheseKeys
+                ? handover.restore(holder.handover(), thread)
+                : DONE.thenRunAsync(() -> inheritFromOtherKeys(holder, timeMillis), thread);
     }
 
     /** The doubt is dated again once this gateway's own write shows the time. */
-    private void inheritFromOtherKeys(Version last) {
-        followsOtherKeys = handover.restoreNotes(ClaimHolder.of(last).handover());
+    private void inheritFromOtherKeys(ClaimHolder holder, long timeMillis) {
+        followsOtherKeys = handover.restoreNotes(holder.handover());
         if (followsOtherKeys) {
-            doubtOtherKeys(new Moment(clock.millis(), Math.max(clock.millis(), last.timeMillis()), producerIds.peek()));
+            doubtOtherKeys(new Moment(clock.millis(), Math.max(clock.millis(), timeMillis), producerIds.peek()));
         }
     }
 

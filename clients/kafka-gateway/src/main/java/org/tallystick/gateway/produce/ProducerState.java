@@ -689,7 +689,8 @@ final class ProducerState {
         long end = position + to - from;
         run.tries.onSending(position, end, hash);
         // The callers judge a contested run's numbers, and the run's tries those of a client without a name.
-        SoleBatches.Try attempt = run.isContested() ? null
+        SoleBatches.Try attempt = run.isContested()
+                ? null
                 : sole.onSending(position, pinned.contents(), mayTrimSoon, run.isUnusedFrom(position));
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(

@@ -1,5 +1,4 @@
 package org.tallystick.gateway.produce;
-import org.tallystick.ledger.log.Limits;
 
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -32,6 +31,7 @@ import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
@@ -44,7 +44,6 @@ import org.tallystick.ledger.log.RowRemoval;
  * <p>IDs are drawn afresh at half their life, so whatever is sent under one can be sent again for as long. Its thread does all.
  */
 final class SharedIds {
-    
 
     /** An ID under which a batch has failed is not passed on, and this bounds its replacements. */
     private static final int MAX_REPLACEMENTS = 56;
@@ -69,8 +68,8 @@ final class SharedIds {
         final Id id;
         final StepQueue takers = new StepQueue(thread);
         int waiting;
-long usedAt;
-        
+        long usedAt;
+
         long heldSinceNanos;
         boolean differsFromTheLog;
 
@@ -105,7 +104,7 @@ long usedAt;
     private final RecoveryLimit recoveryLimit;
     private final Executor thread;
     private final long halfLifeMillis;
-private final IdAllowances allowances;
+    private final IdAllowances allowances;
     private final Map<Id, Publisher> publishers = new HashMap<>();
 
     /** No list is empty. A partition's further IDs follow from its first, which is {@link #first} unless it is dated ahead. */
@@ -113,8 +112,7 @@ private final IdAllowances allowances;
 
     private final Set<TopicPartition> askedForTime = new HashSet<>();
     private Id first = new Id(0, 0);
-private long uses;
-    
+    private long uses;
 
     SharedIds(GatewayApp app, ServingClaim claim, RecoveryLimit recoveryLimit, Executor thread, Duration halfLife) {
         this.app = app;
@@ -122,7 +120,7 @@ private long uses;
         this.claim = claim;
         this.recoveryLimit = recoveryLimit;
         this.thread = thread;
-this.allowances = new IdAllowances(app, thread);
+        this.allowances = new IdAllowances(app, thread);
         this.halfLifeMillis = halfLife.toMillis();
     }
 
@@ -253,10 +251,16 @@ this.allowances = new IdAllowances(app, thread);
         Optional<Slot> best = all.stream()
                 .filter(Slot::isUsable)
                 .min(Comparator.comparing((Slot slot) -> !slot.isIdle()).thenComparingLong(slot -> slot.usedAt));
-        if (best.isPresent() && (best.get().isFreeFor(isNewcomer) || (isNewcomer && all.size() >= IdAllowances.LEAST))) { return best.get(); }
-int allowed = allowances.in(partition);
-if (best.isPresent() && all.size() >= allowed) { allowances.askForMore(partition); return best.get(); }
-if (all.size() >= allowed + MAX_REPLACEMENTS) {
+        if (best.isPresent()
+                && (best.get().isFreeFor(isNewcomer) || (isNewcomer && all.size() >= IdAllowances.LEAST))) {
+            return best.get();
+        }
+        int allowed = allowances.in(partition);
+        if (best.isPresent() && all.size() >= allowed) {
+            allowances.askForMore(partition);
+            return best.get();
+        }
+        if (all.size() >= allowed + MAX_REPLACEMENTS) {
             throw tryAgain();
         }
         Id itsFirst = firstIn(partition);
@@ -306,7 +310,8 @@ if (all.size() >= allowed + MAX_REPLACEMENTS) {
     }
 
     private Id newIdAt(long timeMillis) {
-        return new Id(RANDOM.nextLong(PublisherId.INSTANCES - Limits.MAX_ROWS_PER_MEMBER), timeMillis + 2 * halfLifeMillis);
+        return new Id(
+                RANDOM.nextLong(PublisherId.INSTANCES - Limits.MAX_ROWS_PER_MEMBER), timeMillis + 2 * halfLifeMillis);
     }
 
     private static NotEnoughReplicasException tryAgain() {
@@ -317,7 +322,7 @@ if (all.size() >= allowed + MAX_REPLACEMENTS) {
     private void renew() {
         long now = nowMillis();
         first = newIdAt(now);
-allowances.forget();
+        allowances.forget();
         // An ID that is dated ahead keeps its row until true time has caught up, so it is not replaced before then.
         slots.values().removeIf(all -> isPastHalfLife(all.getFirst().id));
         publishers.keySet().stream()
@@ -338,9 +343,11 @@ allowances.forget();
 
     PinnedBatch pin(Id id, TopicPartition partition, long firstSequence, List<Content> contents) {
         List<Slot> all = slots.getOrDefault(partition, List.of());
-long index = id.instance - firstIn(partition).instance;
-if (index >= 0 && index < all.size()) { all.get((int) index).usedAt = ++uses; }
-return new PinnedBatch(client, publisherOf(id), partition, firstSequence, contents);
+        long index = id.instance - firstIn(partition).instance;
+        if (index >= 0 && index < all.size()) {
+            all.get((int) index).usedAt = ++uses;
+        }
+        return new PinnedBatch(client, publisherOf(id), partition, firstSequence, contents);
     }
 
     /** If so, no slice of an earlier gateway can follow it under that ID in that partition. */

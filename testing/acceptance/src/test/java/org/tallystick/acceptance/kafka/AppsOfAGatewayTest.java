@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.junit.jupiter.api.AfterAll;
@@ -17,9 +19,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.client.NarrowLink;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.RosterFile;
 import org.tallystick.gateway.wire.Users;
+import org.tallystick.ledger.codec.ByteWriter;
 
 /** Which apps a gateway takes on, and what it lets them create. */
 @SuppressWarnings("NullAway.Init")
@@ -45,11 +50,11 @@ class AppsOfAGatewayTest {
         try (var admin = Admin.create(rig.settings())) {
             create(admin, "earlier", Map.of());
             String member = rig.exchange.roster().memberName(0);
-            rig.tally("keys announce --authority exchange/" + member
-                            + "/authority.key --roster " + rig.exchange.folder().rosterFile())
+            rig.tally("keys announce --authority exchange/" + member + "/authority.key --roster "
+                            + rig.exchange.folder().rosterFile())
                     .finish()
                     .succeeded();
-create(admin, "secrets", Map.of("tallystick.encrypted", "true"));
+            create(admin, "secrets", Map.of("tallystick.encrypted", "true"));
 
             create(admin, "changelog", Map.of());
             assertThat(rig.client.topic("changelog").join().isEncrypted()).isTrue();
@@ -110,6 +115,31 @@ create(admin, "secrets", Map.of("tallystick.encrypted", "true"));
                 assertThat(standby.awaitOutput("This gateway serves").errorOutput())
                         .contains("/ana now");
             }
+        }
+    }
+
+    @Test
+    void aProducerFromBeforeTheUpgradeIsDoubtedIfItsAppHasGotNewKeys() throws IOException {
+        // Format level 1: no pages, one run that is still needed, and five empty notes.
+        var handover = new ByteWriter().u32(0).u32(1).bytes(new byte[1]).i64(Long.MAX_VALUE);
+        IntStream.range(0, 5).forEach(_ -> handover.bytes(new byte[0]));
+        try (var old = TallyClient.connect(rig.newProfile(1, "upgraded"), ClientOptions.DEFAULT)) {
+            old.createTopic("upgraded", 1).join();
+            old.register("gateway")
+                    .write(new ByteWriter()
+                            .i64(0)
+                            .i64(1)
+                            .string("127.0.0.1:" + port)
+                            .bytes(handover.toArray())
+                            .bool(false)
+                            .toArray())
+                    .join();
+        }
+
+        try (var _ = rig.startGateway(port, rig.newProfile(1, "upgraded")).awaitOutput("ready:");
+                var client = new RawKafkaClient(port)) {
+            assertThat(client.produce("upgraded", RawKafkaClient.records(Compression.NONE, 7, 0, 0, "a retry")))
+                    .isEqualTo("UNKNOWN_SERVER_ERROR");
         }
     }
 }
