@@ -324,6 +324,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-hist-201](bug-hist-201.md) | HIST-201: a standby whose clock was ahead logged records twice |
 | [bug-gw-206](bug-gw-206.md) | GW-206: a replaced gateway woke and logged stale records |
 | [bug-gw-210](bug-gw-210.md) | GW-210: a standby that was cut off held up new clients |
+| [bug-conn-402](bug-conn-402.md) | CONN-402: without a quorum, readers that asked a standby failed |
+| [bug-conn-401](bug-conn-401.md) | CONN-401: a cluster of gateways refused plain batches with no fault |
 | [bug-ops-206](bug-ops-206.md) | OPS-206: a gateway that came back from the upgrade with a new profile doubled records |
 | [bug-kc-18](bug-kc-18.md) | KC-18: a client tried only dead gateways |
 | [bug-gw-207](bug-gw-207.md) | GW-207: two dozen quiet producers filled their member's registers |

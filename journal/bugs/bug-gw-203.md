@@ -6,7 +6,7 @@
 
 **Fix.** `KnownTopics` now holds the copies. Every request for metadata waits for a look at the governance log that began after it, and that a quorum has answered. Only such a look can lower a count. The gateway also looks every 2 s, so an outage finds no old copy. After 1.5 s without a quorum, the gateway that leads answers from its copy, and any other answers `LEADER_NOT_AVAILABLE` and ends the connection. A partition beyond an unconfirmed count gets `NOT_LEADER_OR_FOLLOWER`, and is no longer called unknown.
 
-That left a holder which missed a growth, because it was cut off from group 0 or that group had just halted. So a probe now also tells the governance height of the last growth that a gateway has seen. Without a quorum, a gateway waits for fresh probes, and gives no count if a peer has reported a later growth, even a peer that has died since. A standby that has seen more than the holder answers in its place.
+That left a holder which missed a growth, because it was cut off from group 0 or that group had just halted. So a probe now also tells the governance height of the last growth that a gateway has seen. Without a quorum, a gateway waits for fresh probes, and gives no count if a peer has reported a later growth, even a peer that has died since. Any other gateway answers, [also a standby](bug-conn-402.md).
 
 Two simpler fixes were rejected. To note the time of a refresh when it succeeds still lets a standby lag by five seconds. To answer `LEADER_NOT_AVAILABLE` everywhere without a quorum would stop readers in an outage, and all groups while group 0 is down.
 

@@ -146,7 +146,7 @@ final class RequestRouter implements RequestHandler {
         return app.topics()
                 .confirm()
                 .thenCompose(isConfirmed -> clusterFor(software, request)
-                        .thenCompose(shown -> mayCount(isConfirmed, shown)
+                        .thenCompose(shown -> mayCount(isConfirmed, shown, request)
                                 .thenCompose(mayCount ->
                                         mayCount ? withCounts(shown, request) : withoutCounts(shown, request))))
                 .whenComplete((_, error) -> {
@@ -157,18 +157,22 @@ final class RequestRouter implements RequestHandler {
                 });
     }
 
-    private CompletableFuture<Boolean> mayCount(boolean isConfirmed, ClusterMetadata shown) {
-        return isConfirmed || !knowsBest(shown)
+    private CompletableFuture<Boolean> mayCount(boolean isConfirmed, ClusterMetadata shown, MetadataRequest request) {
+        return isConfirmed || !knowsEnough(shown, request)
                 ? CompletableFuture.completedFuture(isConfirmed)
-                : peers.whenProbedAgain().thenApply(_ -> knowsBest(shown));
+                : peers.whenProbedAgain().thenApply(_ -> knowsEnough(shown, request));
     }
 
-    /** P2: without a quorum, counts of partitions come from the gateway that leads, unless another has seen more. So none falls. */
-    private boolean knowsBest(ClusterMetadata shown) {
-        KnownTopics.Sight own = shared.app.topics().sight();
-        Address leader = shown.leadersAddress();
-        return !peers.sights().isAnyBeyond(own)
-                && (leader.equals(peers.own()) || peers.sights().isBehind(leader, own));
+    /**
+     * P2: no count falls, because without a quorum a gateway gives none if another has seen a later growth. P8: while the leader reaches the
+     * exchange this one may be cut off, so it holds no client up with a search for a topic.
+     */
+    private boolean knowsEnough(ClusterMetadata shown, MetadataRequest request) {
+        KnownTopics topics = shared.app.topics();
+        boolean needsNoSearch = !request.isAllTopics()
+                && request.data().topics().stream().allMatch(asked -> asked.name() != null && topics.has(asked.name()));
+        return !peers.sights().isAnyBeyond(topics.sight())
+                && (needsNoSearch || !peers.isServing(shown.leadersAddress()));
     }
 
     private CompletableFuture<MetadataResponseData> withCounts(ClusterMetadata shown, MetadataRequest request) {

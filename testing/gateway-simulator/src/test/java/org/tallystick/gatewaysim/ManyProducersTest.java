@@ -3,6 +3,7 @@ package org.tallystick.gatewaysim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.Register;
@@ -42,5 +43,24 @@ class ManyProducersTest extends GatewayStory {
                 .flatMap(index -> exchange.context().messageRecord().log(registers.partitionId(index)).stream())
                 .mapToLong(batch -> batch.slices().size())
                 .sum();
+    }
+
+    @Test
+    void noPlainBatchIsRefusedWhenAStandbysQuestionOvertakesAWriteOfTheirs() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 1, Duration.ofDays(1));
+        List<String> values =
+                IntStream.range(0, 300).mapToObj(Integer::toString).toList();
+
+        var _ = askAboutTheTopic(standby);
+        for (String value : values) {
+            var _ = ask(holder, batch(Long.parseLong(value), 0, 0, "a newcomer's"), 9);
+            var _ = ask(holder, plainBatch(value), 9);
+            pass(Duration.ofMillis(2));
+        }
+        pass(Duration.ofSeconds(20));
+
+        assertThat(log()).containsAll(values);
     }
 }

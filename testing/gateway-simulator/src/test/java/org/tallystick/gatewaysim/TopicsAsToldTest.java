@@ -20,6 +20,7 @@ import org.tallystick.client.Register;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.World;
 
 /** What the gateways of a cluster tell clients about topics. */
@@ -49,6 +50,18 @@ class TopicsAsToldTest extends GatewayStory {
         exchange.cutPowerEverywhere();
 
         assertThat(told(askAboutTheTopic(holder)).partitions()).hasSize(4);
+    }
+
+    @Test
+    void soDoesTheStandby() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 2, Duration.ofDays(1));
+        pass(Duration.ofSeconds(9));
+        exchange.machines().stream().skip(1).forEach(SimulatedMachine::cutPower);
+        pass(Duration.ofSeconds(9));
+
+        assertThat(told(askAboutTheTopic(standby)).partitions()).hasSize(2);
     }
 
     @Test

@@ -111,6 +111,10 @@ public final class PeerGateways {
         return states.containsValue(State.CUT_OFF);
     }
 
+    public boolean isServing(Address peer) {
+        return stateOf(peer) == State.SERVING;
+    }
+
     /** One that is known to reach the exchange. */
     Optional<Address> serving() {
         return others.stream().filter(peer -> stateOf(peer) == State.SERVING).findFirst();

@@ -49,9 +49,4 @@ public final class PeerSights {
                 .anyMatch(report -> report.grownAtHeight > own.grownAtHeight()
                         && (confirmedAtNanos.isEmpty() || report.atNanos - confirmedAtNanos.getAsLong() > 0));
     }
-
-    public boolean isBehind(Address peer, KnownTopics.Sight own) {
-        Report report = reports.get(peer);
-        return (report == null ? 0 : report.grownAtHeight) < own.grownAtHeight();
-    }
 }

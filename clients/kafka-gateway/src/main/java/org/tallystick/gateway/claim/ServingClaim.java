@@ -294,6 +294,12 @@ public final class ServingClaim {
         return peers.isCluster() ? afterANewLook() : confirmedLately();
     }
 
+    /** Whether no other gateway had taken over at this call. It waits for no write, but reads the whole value. Any thread may call it. */
+    public CompletableFuture<Boolean> isStillInItsRegister() {
+        return register.read()
+                .thenApply(value -> ClaimHolder.of(value.orElse(null)).process() == process);
+    }
+
     private CompletableFuture<Void> afterANewLook() {
         return DONE.thenComposeAsync(
                 _ -> {

@@ -14,13 +14,16 @@ import org.tallystick.gateway.wire.KafkaErrors;
  */
 final class ClaimCheck {
     /** Enough for a gateway that has woken to probe its peers, and to find which of its connections are closed. */
-    private static final long OTHER_GROUP_WAIT_MILLIS = 1000;
+    private static final long LOOK_WAIT_MILLIS = 1000;
 
     private final GatewayApp app;
     private final ServingClaim claim;
 
-    /** The last batch's wait for another group. While the claim has lapsed, later batches share it, so an outage holds them up once. */
+    /** The last batch's wait for a look. While the claim has lapsed, later batches share it, so an outage holds them up once. */
     private CompletableFuture<Boolean> lastWait = CompletableFuture.completedFuture(true);
+
+    private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(true);
+    private boolean hasLastReadBegun = true;
 
     ClaimCheck(GatewayApp app, ServingClaim claim) {
         this.app = app;
@@ -32,30 +35,55 @@ final class ClaimCheck {
         if (!claim.hasBeenHeld()) {
             return CompletableFuture.completedFuture(null);
         }
-        return claim.group() == group ? confirm(deadline) : confirmUnlessItsGroupIsDown();
+        return lookBriefly().thenCompose(isConfirmed -> {
+            if (!isConfirmed && (isOver() || (claim.group() != group && claim.isCutOff()))) {
+                throw notSent();
+            }
+            // P8: an outage of the claim's group, in which no gateway can take over, must not stop the other groups.
+            return isConfirmed || claim.group() != group
+                    ? CompletableFuture.completedFuture(null)
+                    : confirmByReading(deadline);
+        });
     }
 
-    /** A batch that wants no answer is kept through an outage, as nobody would send it again. */
-    private CompletableFuture<Void> confirm(Deadline deadline) {
-        return claim.confirmed()
-                .exceptionallyCompose(
-                        error -> KafkaErrors.is(Failure.UNAVAILABLE, error) && !isOver() && !deadline.hasPassed()
-                                ? confirm(deadline)
-                                : CompletableFuture.failedFuture(notSent()));
-    }
-
-    /** P8: an outage of the claim's group, in which no gateway can take over, must not stop the other groups. */
-    private synchronized CompletableFuture<Void> confirmUnlessItsGroupIsDown() {
+    private synchronized CompletableFuture<Boolean> lookBriefly() {
         if (claim.isValid() || lastWait.getNow(false)) {
             lastWait = claim.confirmed()
                     .handle((_, error) -> error == null)
-                    .completeOnTimeout(false, OTHER_GROUP_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+                    .completeOnTimeout(false, LOOK_WAIT_MILLIS, TimeUnit.MILLISECONDS);
         }
-        return lastWait.thenAccept(isConfirmed -> {
-            if (!isConfirmed && (isOver() || claim.isCutOff())) {
-                throw notSent();
-            }
-        });
+        return lastWait;
+    }
+
+    /**
+     * P8: a look waits behind the claim's writes, and fails with them, as when a standby's question overtakes one or the registers are full.
+     * A batch that wants no answer is kept through an outage, as nobody would send it again.
+     */
+    private CompletableFuture<Void> confirmByReading(Deadline deadline) {
+        return nextRead()
+                .thenAccept(isHolder -> {
+                    if (!isHolder) {
+                        throw notSent();
+                    }
+                })
+                .exceptionallyCompose(
+                        error -> KafkaErrors.is(Failure.UNAVAILABLE, error) && !isOver() && !deadline.hasPassed()
+                                ? confirmByReading(deadline)
+                                : CompletableFuture.failedFuture(notSent()));
+    }
+
+    /** One that has yet to begin. */
+    private synchronized CompletableFuture<Boolean> nextRead() {
+        if (hasLastReadBegun) {
+            hasLastReadBegun = false;
+            lastRead = lastRead.handle((_, _) -> true).thenCompose(_ -> beginRead());
+        }
+        return lastRead;
+    }
+
+    private synchronized CompletableFuture<Boolean> beginRead() {
+        hasLastReadBegun = true;
+        return claim.isStillInItsRegister();
     }
 
     private boolean isOver() {

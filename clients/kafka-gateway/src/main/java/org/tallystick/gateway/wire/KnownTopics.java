@@ -53,6 +53,10 @@ public final class KnownTopics {
         return byName.get(name);
     }
 
+    public boolean has(String name) {
+        return firstConfirmations.containsKey(name);
+    }
+
     CompletableFuture<Topic> find(String name) {
         CompletableFuture<Boolean> known = firstConfirmations.get(name);
         return (known != null ? known : client.topic(name).thenCompose(this::add)).thenApply(_ -> byName.get(name));

@@ -1,0 +1,11 @@
+# CONN-402: without a quorum, readers that asked a standby failed
+
+**Found.** A model that tested the fix of [GW-203](bug-gw-203.md) and had not written it found it. `kcat -C` exited, and kafka-python found no partitions.
+
+**Cause.** Without a quorum only the holder gave counts of partitions. Not every client asks again after `LEADER_NOT_AVAILABLE`.
+
+**Fix.** A standby answers too, unless a peer has seen a later growth.
+
+**Cost.** While the holder's claim is confirmed and group 0 does not answer the standby, that still refuses a topic which it has never looked up. It could not tell [a cut](bug-gw-210.md) from an outage.
+
+**Test.** `TopicsAsToldTest.soDoesTheStandby`.
