@@ -26,6 +26,7 @@ import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.local.ExchangeFolder;
@@ -103,13 +104,14 @@ final class TestApp {
         return new Submission(slice, Authenticator.of(tagKeys, slice));
     }
 
-    /** Sends the slice again after each refusal, as a client would. Returns its proven offset. */
+    /** Sends the slice again as a client would: after each refusal, and when the node begins to catch up, since it acknowledges nothing then. Returns its proven offset. */
     long publish(int member, Submission slice) throws InvalidProofException {
         long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
         try (RawLink link = connect(member)) {
             while (true) {
                 link.send(new ToNode.Publish(List.of(slice)));
                 ToClient answer = link.await(message -> message instanceof ToClient.Refused
+                        || (message instanceof ToClient.StandingIs news && news.standing() == Standing.CATCHING_UP)
                         || (message instanceof ToClient.Logged logged
                                 && logged.proof().header().equals(slice.header())));
                 if (answer instanceof ToClient.Logged logged) {
