@@ -12,6 +12,8 @@ The other files that are written with mode 600 are secrets, whose readers demand
 Two commands that ran together could also undo a removal, since each read the file and then replaced it. That was found by reading. A change now takes a lock file, and a second one is refused aloud.
 A lock on the file itself would not do: POSIX drops it when any descriptor of that file is closed, and the file is replaced.
 
+The first fix copied a read-only mode before it wrote the copy, so only root could change a file of mode 440. A model that read the change noticed that. The mode is now set last.
+
 **Cost.** A file that stays unreadable now stops connected users too. A command that is killed in mid-change leaves the lock file, which the next command names.
 
 **Tests.** `UsersTest#aNewFileIsPrivateAndAChangeKeepsWhoMayReadIt`, `#aChangeIsRefusedWhileAnotherIsUnderWay` and `GatewayLoginTest#nobodyStaysConnectedWhileTheUsersCannotBeRead`.

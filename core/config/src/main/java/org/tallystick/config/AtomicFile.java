@@ -42,13 +42,19 @@ public final class AtomicFile {
         // A temporary file starts out readable by its owner alone.
         Path draft = Files.createTempFile(folder, ".draft", null);
         try {
-            if (keepsAccess) {
+            if (isPosix && keepsAccess) {
                 Files.copy(target, draft, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+                // The copy of a read-only file must be written first.
+                Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(FOR_OWNER));
             }
             Files.write(draft, content);
             try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-                if (isPosix && !keepsAccess) {
-                    Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
+                if (isPosix) {
+                    Files.setPosixFilePermissions(
+                            draft,
+                            keepsAccess
+                                    ? Files.getPosixFilePermissions(target)
+                                    : PosixFilePermissions.fromString(permissions));
                 }
                 if (isPosix && exists) {
                     copyOwner(target, draft);

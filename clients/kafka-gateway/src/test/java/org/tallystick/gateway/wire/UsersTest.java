@@ -55,7 +55,7 @@ class UsersTest {
     @Test
     void aNewFileIsPrivateAndAChangeKeepsWhoMayReadIt() throws IOException {
         assertThat(Files.getPosixFilePermissions(users.file())).isEqualTo(PosixFilePermissions.fromString("rw-------"));
-        var forTheGroup = PosixFilePermissions.fromString("rw-r-----");
+        var forTheGroup = PosixFilePermissions.fromString("r--r-----");
         Files.setPosixFilePermissions(users.file(), forTheGroup);
 
         users.remove("ana");
