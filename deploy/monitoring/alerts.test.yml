@@ -524,6 +524,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0", peer: b}
             exp_annotations: {summary: "The apps of b have nearly filled its share of the disks.", runbook: "docs/guides/operations.md#tallystickdisksharefillingup"}
+  - name: TallystickDiskShareFillingUp fires for a share of nothing
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_disk_used_bytes{member="a",group="0",peer="b"}', values: 0x60}
+      - {series: 'tallystick_shares_disk_limit_bytes{member="a",group="0",peer="b"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickDiskShareFillingUp
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0", peer: b}
+            exp_annotations: {summary: "The apps of b have nearly filled its share of the disks.", runbook: "docs/guides/operations.md#tallystickdisksharefillingup"}
   - name: TallystickDiskShareFillingUp stays quiet
     interval: 1m
     input_series:

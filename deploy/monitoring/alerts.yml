@@ -189,7 +189,7 @@ groups:
           runbook: docs/guides/operations.md#tallystickconnectionsrunningout
 
       - alert: TallystickDiskShareFillingUp
-        expr: tallystick_shares_disk_used_bytes / tallystick_shares_disk_limit_bytes > 0.8
+        expr: tallystick_shares_disk_used_bytes >= 0.8 * tallystick_shares_disk_limit_bytes
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -214,8 +214,8 @@ groups:
 
       - alert: TallystickGovernanceShareFillingUp
         expr: >
-          tallystick_shares_governance_apps_used_bytes / tallystick_shares_governance_apps_limit_bytes > 0.8
-          or tallystick_shares_governance_authority_used_bytes / tallystick_shares_governance_authority_limit_bytes > 0.8
+          tallystick_shares_governance_apps_used_bytes >= 0.8 * tallystick_shares_governance_apps_limit_bytes
+          or tallystick_shares_governance_authority_used_bytes >= 0.8 * tallystick_shares_governance_authority_limit_bytes
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -461,6 +461,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
 | [bug-ops-8](bug-ops-8.md) | OPS-8: `tally dev` wrote over an exchange's secret keys |
 | [bug-ops-9](bug-ops-9.md) | OPS-9: a node that booted before its name resolved stayed down |
+| [bug-ops-204](bug-ops-204.md) | OPS-204: `tally status` exited 0 for a member whose share was 0 |
 | [bug-new-status-1](bug-new-status-1.md) | NEW-STATUS-1: a group with nodes that had stepped down was called halted |
 | [bug-ops-10](bug-ops-10.md) | OPS-10: `/ready`, the metrics and the alerts counted members with full disks as voters |
 | [bug-ops-11](bug-ops-11.md) | OPS-11: `doctor` found no problem with a frozen node, or with another program on both ports |
@@ -476,6 +477,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | Page | What went wrong |
 |---|---|
 | [bug-ci-201](bug-ci-201.md) | CI-201: a member whose node was away got a burst at each other node |
+| [bug-ci-203](bug-ci-203.md) | CI-203: a test's bare client waited for ever at a node that had stepped down |
 | [bug-ci-202](bug-ci-202.md) | CI-202: a race in kafkajs failed a test of the gateway |
 | [bug-chk-2](bug-chk-2.md) | CHK-2: a dead or censoring leader kept out every message whose ID had under a minute to live |
 | [bug-chk-5](bug-chk-5.md) | CHK-5: an ID that the app dates from the true time is refused in a partition that was dated ahead |

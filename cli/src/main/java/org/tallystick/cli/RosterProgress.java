@@ -36,16 +36,20 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
 
     /**
      * The nodes that are not done, in groups with new keys. A quorum is not enough there: f nodes that have not heard, f liars and the
-     * thief of the retired key would be a whole quorum of the old keys.
+     * thief of the retired key would be a whole quorum of the old keys. A node that has moved is awaited at its new address.
      */
     private List<MemberStatus> awaitedNodes() {
         return nodes.stream()
-                .filter(node -> hasNewKeys(node.group()) && !isDone(node))
+                .filter(node -> (hasNewKeys(node.group()) || hasChanged(node)) && !isDone(node))
                 .toList();
     }
 
     boolean isComplete() {
         return unfinishedGroups().isEmpty() && awaitedNodes().isEmpty();
+    }
+
+    private boolean hasChanged(MemberStatus node) {
+        return roster.seatHistory().lastChangeOfNode(node.group(), node.member()) > 0;
     }
 
     private boolean hasNewKeys(int group) {

@@ -23,7 +23,9 @@ import org.tallystick.ledger.wire.Standing;
  * @param leaderChanges since this start; a new view under the same leader does not count
  * @param alive by member
  * @param ledBy by member, how many partitions it leads
- * @param voting by member, whether it is heard and says that it is current, remembers its votes, has room and agrees on the time
+ * @param voting by member, whether it is heard and says that it has caught up, remembers its votes, has room and agrees on the time
+ * @param hasSteppedDown whether it is shown as catching up only for want of disk speed or CPU
+ * @param slowVoters how many of those that vote have stepped down
  * @param longestWaitMillis how long the oldest slice that is next in line has waited for its certificate, or 0
  */
 public record ReplicaStatus(
@@ -37,6 +39,8 @@ public record ReplicaStatus(
         List<Boolean> alive,
         List<Integer> ledBy,
         List<Boolean> voting,
+        boolean hasSteppedDown,
+        int slowVoters,
         long longestWaitMillis) {
 
     static ReplicaStatus of(
@@ -58,6 +62,7 @@ public record ReplicaStatus(
             changingView += timers.awaitsLeader(partition) ? 1 : 0;
             led[partition.leader()]++;
         }
+        List<Boolean> voting = gauges.voters(heartbeats.hasRoom());
         return new ReplicaStatus(
                 peers.standing(),
                 partitions.all().size(),
@@ -68,7 +73,11 @@ public record ReplicaStatus(
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
                 Arrays.stream(led).boxed().toList(),
-                gauges.voters(heartbeats.hasRoom()),
+                voting,
+                peers.hasSteppedDown(gauges.env().self()),
+                (int) IntStream.range(0, led.length)
+                        .filter(member -> voting.get(member) && peers.hasSteppedDown(member))
+                        .count(),
                 requests.longestWaitMicros() / 1000);
     }
 

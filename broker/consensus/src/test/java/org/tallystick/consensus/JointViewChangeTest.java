@@ -349,7 +349,8 @@ class JointViewChangeTest {
                 said.echoMicros(),
                 said.heard(),
                 said.fitness(),
-                said.storedStart());
+                said.storedStart(),
+                said.hasSteppedDown());
         return new Heartbeat(beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), lie, beat.heights());
     }
 

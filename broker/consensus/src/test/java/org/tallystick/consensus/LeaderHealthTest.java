@@ -15,7 +15,6 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Standing;
 
@@ -513,11 +512,10 @@ class LeaderHealthTest {
     }
 
     @Test
-    @KnownBug("NEW-STATUS-1")
     void andOperatorsAreToldThatTheyVote() {
         loseOneAndHaveTwoStepDown();
 
-        assertThat(home.replica.status().voters()).isEqualTo(5);
+        assertThat(home.replica.status().voting()).containsExactly(true, true, true, true, true, true, false);
     }
 
     private void loseOneAndHaveTwoStepDown() {

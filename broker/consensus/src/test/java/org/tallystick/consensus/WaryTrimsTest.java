@@ -112,7 +112,8 @@ class WaryTrimsTest {
                     said.echoMicros(),
                     said.heard(),
                     fitness,
-                    said.storedStart());
+                    said.storedStart(),
+                    said.hasSteppedDown());
             from.deliver(
                     to,
                     new Heartbeat(

@@ -88,9 +88,9 @@ public final class Node implements AutoCloseable {
         return over.await(limit.toNanos(), TimeUnit.NANOSECONDS);
     }
 
-    /** Returns when the roster no longer lists this node's keys. Nobody listens to it then: close it. */
-    public void awaitRetirement() throws InterruptedException {
-        rosterStore.awaitRetirement();
+    /** Returns when the roster lists other keys or addresses for this node. Nobody reaches it then: close it. */
+    public void awaitReplacement() throws InterruptedException {
+        rosterStore.awaitReplacement();
     }
 
     /** Finishes the flush under way, and closes the store. */

@@ -39,13 +39,14 @@ public final class NodeMain {
         Thread.ofPlatform().name("preload").daemon().start(Transport::preload);
         try {
             while (true) {
-                // Once the node's keys are retired, this finds the next ones or says why it cannot go on.
+                // Once the roster has changed the node's keys or addresses, this finds the next ones or says why it
+                // cannot go on.
                 NodeConfig config = NodeConfig.read(configFile);
                 LogLines.nameNode(config.seat());
                 Preflight.requireResources(config);
                 Preflight.awaitAddresses(config);
                 Node node = Node.start(config, interceptors.apply(config), NodeMain::onFailure);
-                runUntilRetired(node, config);
+                runUntilReplaced(node, config);
             }
         } catch (ConfigException e) {
             halt(EXIT_MISCONFIGURED, e.getMessage(), null);
@@ -54,11 +55,10 @@ public final class NodeMain {
         }
     }
 
-    private static void runUntilRetired(Node node, NodeConfig config) throws InterruptedException {
+    private static void runUntilReplaced(Node node, NodeConfig config) throws InterruptedException {
         var hook = new Thread(() -> stop(node, config.handOverLimit()), "shutdown");
         Runtime.getRuntime().addShutdownHook(hook);
-        node.awaitRetirement();
-        LOG.info("The roster has retired this node's keys.");
+        node.awaitReplacement();
         node.close();
         try {
             Runtime.getRuntime().removeShutdownHook(hook);

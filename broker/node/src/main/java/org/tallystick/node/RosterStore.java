@@ -19,7 +19,7 @@ import org.tallystick.node.work.Worker;
 import org.tallystick.serving.NodeDurations;
 import org.tallystick.storage.device.StorageException;
 
-/** Stores each new roster in the data folder before the node acts on it, and notices when the node's own keys are retired. */
+/** Stores each new roster in the data folder before the node acts on it, and notices when the node's own keys or addresses change. */
 final class RosterStore {
     private static final Logger LOG = LoggerFactory.getLogger(RosterStore.class);
     private static final String FILE = "roster.json";
@@ -27,7 +27,7 @@ final class RosterStore {
     private final NodeConfig config;
     private final Thread.UncaughtExceptionHandler onFailure;
     private final LatestRoster latest;
-    private final CountDownLatch retired = new CountDownLatch(1);
+    private final CountDownLatch replaced = new CountDownLatch(1);
 
     /** What the replica last said. Until it has, and while it is behind the roster, some partition counts as awaiting its checkpoint. */
     private record Count(int epoch, int awaiting) {}
@@ -59,8 +59,8 @@ final class RosterStore {
         return latest;
     }
 
-    void awaitRetirement() throws InterruptedException {
-        retired.await();
+    void awaitReplacement() throws InterruptedException {
+        replaced.await();
     }
 
     void report(Worker timer, ReplicaInbox inbox, MeterRegistry meters) {
@@ -91,8 +91,14 @@ final class RosterStore {
         int member = roster.seatHistory().amendments().getLast().change().member();
         LOG.info("The roster is in epoch {}, which changes the seat of {}.", roster.epoch(), roster.memberName(member));
         Seat seat = config.seat();
-        if (roster.keyEpoch(seat.groupId(), seat.member()) > seat.roster().epoch()) {
-            retired.countDown();
+        if (roster.seatHistory().lastChangeOfNode(seat.groupId(), seat.member())
+                > seat.roster().epoch()) {
+            LOG.info(
+                    roster.keyEpoch(seat.groupId(), seat.member())
+                                    > seat.roster().epoch()
+                            ? "The roster has retired this node's keys."
+                            : "The roster has given this node other addresses.");
+            replaced.countDown();
         }
     }
 }

@@ -256,6 +256,9 @@ final class QueryHandler {
     private NodeStatus describe(ReplicaStatus replica, Map<Integer, Long> views) {
         var counters = new TreeMap<>(shard.host.counters());
         shard.servingCounters.addTo(counters);
+        if (replica.hasSteppedDown()) {
+            counters.put(NodeStatus.STEPPED_DOWN, 1L);
+        }
         return new NodeStatus(
                 replica.standing(),
                 replica.partitions(),

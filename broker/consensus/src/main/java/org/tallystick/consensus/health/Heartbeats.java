@@ -122,7 +122,8 @@ public final class Heartbeats {
                     env.now() + peer.clockOffsetMicros,
                     peer.boot + (mayConfirm ? peer.heartbeatNumber : -peer.heartbeatNumber),
                     fitness,
-                    core.amnesia().storedStartOf(peer.member));
+                    core.amnesia().storedStartOf(peer.member),
+                    peers.hasSteppedDown(env.self()));
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }

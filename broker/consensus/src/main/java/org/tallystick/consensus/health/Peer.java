@@ -55,6 +55,7 @@ public final class Peer {
     // From its latest heartbeat.
     long accused;
     long missed;
+    boolean hasSteppedDown;
     private boolean isLeaving;
     /** From its disk, its processor and the queues on its links. */
     long strainMicros;
@@ -119,6 +120,7 @@ public final class Peer {
         accused = opinion.accused();
         missed = opinion.missed();
         isLeaving = opinion.isStopping();
+        hasSteppedDown = opinion.hasSteppedDown();
         queueMicros = Math.min(opinion.queueMicros(), Strain.MAX_MICROS);
         strainMicros = Math.min(opinion.strainMicros(), Strain.MAX_MICROS - queueMicros) + queueMicros;
         clockOffsetMicros = opinion.clockMicros() - now;

@@ -51,13 +51,13 @@ public record PeerGauges(Environment env, HeightTable certified, Peers peers) {
     }
 
     /**
-     * By member, the most that could vote for one leader's batch, by their own word: they are current, remember their votes, have
+     * By member, the most that could vote for one leader's batch, by their own word: they have caught up, remember their votes, have
      * room and agree on the time. It is for operators. The protocol goes by {@link Peers#isVoting}.
      */
     public List<Boolean> voters(boolean hasRoom) {
         List<Integer> able = IntStream.range(0, env.seat().size())
-                .filter(member ->
-                        peers.isVoting(member) && (member == env.self() ? hasRoom : peers.get(member).hasRoom))
+                .filter(member -> peers.isVoting(member) || peers.hasSteppedDown(member))
+                .filter(member -> member == env.self() ? hasRoom : peers.get(member).hasRoom)
                 .boxed()
                 .toList();
         List<Integer> most = able.stream()

@@ -29,6 +29,7 @@ public final class Peers {
     private long startedAt = Clock.NEVER;
 
     private boolean isSelfFit;
+    private boolean hasSelfSteppedDown;
     private boolean isAlerted;
 
     private long updatedAt = Clock.NEVER;
@@ -141,6 +142,11 @@ public final class Peers {
         return member == env.self() ? isSelfFit : isAlive(member) && get(member).saysFit;
     }
 
+    /** True if the member says that only a {@link Shortage} makes it unfit. It still votes then, but nothing should rely on its speed. */
+    public boolean hasSteppedDown(int member) {
+        return member == env.self() ? hasSelfSteppedDown : isAlive(member) && get(member).hasSteppedDown;
+    }
+
     /** For how long the rest of a quorum has been overdue. Nobody could have got anything certified here meanwhile. */
     public long quorumSilenceMicros() {
         return Math.max(0, env.since(quorumHeardAt) - 2 * env.tuning().heartbeatMicros());
@@ -186,6 +192,7 @@ public final class Peers {
         shortage.update(isCaughtUp(), beats.isSelfMissedByAQuorum());
         Standing next = isCaughtUp() && shortage.isAway() ? Standing.CATCHING_UP : byHeights;
         isSelfFit = next == Standing.CURRENT && remembersItsVotes && !refusesToLead;
+        hasSelfSteppedDown = isCaughtUp() && shortage.isAway() && remembersItsVotes && !refusesToLead;
         if (next != standing) {
             standing = next;
             env.effects().standingChanged(next);

@@ -84,6 +84,7 @@ public record Heartbeat(
      * @param heard the boot of the receiver's last heartbeat that the sender has had, plus that heartbeat's number. It shows
      *     without any clock that this one was sent later. The number is negative if the sender does not confirm its heights by it
      * @param storedStart the start number in the receiver's latest envelope on the sender's disk, or 0
+     * @param hasSteppedDown the sender votes, although it is too short of disk speed or CPU to lead. It is only for operators
      */
     public record Opinion(
             long accused,
@@ -95,9 +96,14 @@ public record Heartbeat(
             long echoMicros,
             long heard,
             Fitness fitness,
-            long storedStart)
+            long storedStart,
+            boolean hasSteppedDown)
             implements Encodable {
+        /** It travels in a bit of {@code accused} that names no member, and which level 2 ignores. */
+        private static final long STEPPED_DOWN = 1L << 63;
+
         public Opinion {
+            accused &= ~STEPPED_DOWN;
             requireU64(strainMicros);
             requireU64(queueMicros);
         }
@@ -114,12 +120,14 @@ public record Heartbeat(
                     echoMicros,
                     0,
                     new Fitness(true, 0, Retention.BRIEF_MILLIS),
-                    0);
+                    0,
+                    false);
         }
 
         static Opinion read(ByteReader in) {
+            long accused = in.i64();
             return new Opinion(
-                    in.i64(),
+                    accused,
                     in.i64(),
                     in.bool(),
                     in.u64(),
@@ -128,12 +136,13 @@ public record Heartbeat(
                     in.i64(),
                     in.i64(),
                     Fitness.read(in),
-                    in.i64());
+                    in.i64(),
+                    (accused & STEPPED_DOWN) != 0);
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(accused)
+            out.i64(accused | (hasSteppedDown ? STEPPED_DOWN : 0))
                     .i64(missed)
                     .bool(isStopping)
                     .i64(strainMicros)

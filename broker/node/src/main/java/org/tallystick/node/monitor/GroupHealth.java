@@ -111,10 +111,10 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                 .toList();
     }
 
-    /** A node that has only just started states a limit of 0. */
+    /** A node that has only just started states no limit. */
     private static boolean isShareFull(NodeStatus node, int member) {
-        long limitBytes = node.counters().getOrDefault("shares.disk.limit-bytes." + member, 0L);
-        return limitBytes > 0 && node.counters().getOrDefault("shares.disk.used-bytes." + member, 0L) >= limitBytes;
+        Long limitBytes = node.counters().get("shares.disk.limit-bytes." + member);
+        return limitBytes != null && node.counters().getOrDefault("shares.disk.used-bytes." + member, 0L) >= limitBytes;
     }
 
     private long nodesWith(String counter) {
@@ -125,7 +125,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
 
     /** By its own word. */
     public static boolean votes(NodeStatus node) {
-        return node.standing() == Standing.CURRENT
+        return (node.standing() == Standing.CURRENT || node.hasSteppedDown())
                 && node.abstaining() == 0
                 && node.counters().getOrDefault("partitions.on-lost-branch", 0L) == 0;
     }

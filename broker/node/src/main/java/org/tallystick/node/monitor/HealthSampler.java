@@ -78,6 +78,8 @@ public final class HealthSampler {
                 Collections.nCopies(members, false),
                 Collections.nCopies(members, 0),
                 Collections.nCopies(members, false),
+                false,
+                0,
                 0);
         last = new Sample(
                 System.nanoTime(),
@@ -219,9 +221,12 @@ public final class HealthSampler {
         if (!status.voting().get(self)) {
             return Optional.of("It cannot vote with the others. Its clock may be wrong.");
         }
-        if (status.voters() <= quorum) {
-            return Optional.of(
-                    "Its group has no member to spare: " + status.voters() + " of " + members + " can vote.");
+        int slowVoters = status.slowVoters();
+        if (status.voters() - slowVoters <= quorum) {
+            return Optional.of("Its group has no member to spare: " + status.voters() + " of " + members + " can vote."
+                    + (slowVoters == 0
+                            ? ""
+                            : " Those that have stepped down for want of disk speed or CPU: " + slowVoters + "."));
         }
         return Optional.empty();
     }

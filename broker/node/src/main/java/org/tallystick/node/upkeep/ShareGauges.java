@@ -52,7 +52,9 @@ public final class ShareGauges {
 
     /** For what only this node's member can do something about. */
     private void showOwn(String name, ToLongFunction<SharesInUse> value) {
-        Gauge.builder("shares." + name, () -> shares.isEmpty() ? 0 : value.applyAsLong(shares.get(seat.member())))
+        Gauge.builder(
+                        "shares." + name,
+                        () -> shares.isEmpty() ? Double.NaN : (double) value.applyAsLong(shares.get(seat.member())))
                 .register(meters);
     }
 
@@ -61,13 +63,13 @@ public final class ShareGauges {
         show(name + ".limit-bytes", () -> shares, all -> share.apply(all).limitBytes());
     }
 
-    /** @param byMember empty until the replica has first been asked */
+    /** @param byMember empty until the replica has first been asked. A gauge is NaN until then, since 0 is a true limit too */
     private <T> void show(String name, Supplier<List<T>> byMember, ToLongFunction<T> value) {
         for (int i = 0; i < seat.size(); i++) {
             int member = i;
             Supplier<Number> reading = () -> byMember.get().isEmpty()
-                    ? 0
-                    : value.applyAsLong(byMember.get().get(member));
+                    ? Double.NaN
+                    : (double) value.applyAsLong(byMember.get().get(member));
             Gauge.builder("shares." + name, reading)
                     .tags(Meters.about(seat, member))
                     .register(meters);

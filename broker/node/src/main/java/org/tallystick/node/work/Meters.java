@@ -25,7 +25,7 @@ public final class Meters {
         return Tags.of(PEER, seat.roster().memberName(member));
     }
 
-    /** The counters of docs/reference/metrics.md: whole numbers, with the unit of time and the member's number in the name. Histograms are left out. */
+    /** The counters of docs/reference/metrics.md: whole numbers, with the unit of time and the member's number in the name. Histograms are left out, and so are gauges whose value is not known. */
     public static Map<String, Long> counters(MeterRegistry meters, Seat seat) {
         var counters = new TreeMap<String, Long>();
         meters.forEachMeter(meter -> {
@@ -37,6 +37,9 @@ public final class Meters {
     }
 
     private static void add(Meter.Id id, double value, Seat seat, Map<String, Long> counters) {
+        if (Double.isNaN(value)) {
+            return;
+        }
         String name = id.getName();
         String peer = id.getTag(PEER);
         String version = id.getTag(VERSION);

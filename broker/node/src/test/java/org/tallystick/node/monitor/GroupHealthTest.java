@@ -59,6 +59,24 @@ class GroupHealthTest {
         assertThat(TROUBLES).noneMatch(trouble -> withSome(1, trouble).needsNoLiar());
     }
 
+    @Test
+    void nodesThatHaveOnlySteppedDownHaltNothing() {
+        assertThat(withSome(3, catchingUp(Map.of(NodeStatus.STEPPED_DOWN, 1L))).isCertifying())
+                .isTrue();
+        assertThat(withSome(3, catchingUp(Map.of())).isCertifying()).isFalse();
+    }
+
+    @Test
+    void aShareOfNothingIsFullAndAnUnknownOneIsNot() {
+        assertThat(withSome(3, node(0, 7, 0, Map.of("shares.disk.limit-bytes.2", 0L)))
+                        .membersWithFullShares())
+                .containsExactly(2);
+    }
+
+    private static NodeStatus catchingUp(Map<String, Long> counters) {
+        return new NodeStatus(Standing.CATCHING_UP, 1, 0, 0, 7, 0, 0, 0, 0, List.of(), List.of(), counters, Map.of());
+    }
+
     private GroupHealth withSome(int count, NodeStatus trouble) {
         var answers = new ArrayList<>(Collections.nCopies(count, trouble));
         answers.addAll(Collections.nCopies(7 - count, WELL));

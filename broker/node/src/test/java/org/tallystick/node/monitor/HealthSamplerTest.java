@@ -53,6 +53,8 @@ class HealthSamplerTest {
                 meters);
 
         assertThat(healthSampler.whyNotReady(currentWithout(1))).isEmpty();
+        assertThat(healthSampler.whyNotReady(currentWithout(1, 1)))
+                .hasValueSatisfying(why -> assertThat(why).contains("no member to spare", "stepped down"));
         assertThat(healthSampler.whyNotReady(currentWithout(0)))
                 .hasValueSatisfying(why -> assertThat(why).contains("clock"));
     }
@@ -136,6 +138,10 @@ class HealthSamplerTest {
     }
 
     private static ReplicaStatus currentWithout(int nonVoter) {
+        return currentWithout(nonVoter, 0);
+    }
+
+    private static ReplicaStatus currentWithout(int nonVoter, int slowVoters) {
         return new ReplicaStatus(
                 Standing.CURRENT,
                 0,
@@ -147,6 +153,8 @@ class HealthSamplerTest {
                 Collections.nCopies(7, true),
                 Collections.nCopies(7, 0),
                 IntStream.range(0, 7).mapToObj(member -> member != nonVoter).toList(),
+                false,
+                slowVoters,
                 0);
     }
 }

@@ -235,6 +235,17 @@ public final class SeatHistory {
                 : changed.keyPeriods(first.keys().signing());
     }
 
+    /** The last epoch that gave a node other keys or addresses, or 0. */
+    public int lastChangeOfNode(int group, int member) {
+        for (int epoch = epoch(); epoch > 0; epoch--) {
+            SeatChange change = amendments.get(epoch - 1).change();
+            if (change.member() == member && change.nodeIn(group) != null) {
+                return epoch;
+            }
+        }
+        return 0;
+    }
+
     /** The group as it is now. */
     Group amend(int group, Group first) {
         var nodes = new ArrayList<>(first.nodes());

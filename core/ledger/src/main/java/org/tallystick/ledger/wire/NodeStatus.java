@@ -41,7 +41,14 @@ public record NodeStatus(
         Map<String, Long> counters,
         Map<Integer, Long> views)
         implements Encodable {
+    /** The counter that a node adds while it says that it is catching up only for want of disk speed or CPU. It still votes. */
+    public static final String STEPPED_DOWN = "stepped-down";
+
     private static final int MAX_COUNTERS = 1024;
+
+    public boolean hasSteppedDown() {
+        return counters.containsKey(STEPPED_DOWN);
+    }
 
     static NodeStatus read(ByteReader in) {
         return new NodeStatus(

@@ -35,6 +35,16 @@ class StatusOfAFullShareTest {
         }
     }
 
+    @Test
+    void aShareOfNothingIsFull(@TempDir Path folder) throws IOException {
+        try (var exchange = new SmallExchange(folder)) {
+            setShares(exchange, 1, "0B");
+            awaitShare(exchange, true);
+
+            exchange.tally("status").failedSaying("SHARE FULL. customs has used up its share");
+        }
+    }
+
     private static void setShares(SmallExchange exchange, int proposal, String size) {
         exchange.as(0, "propose limit retained-bytes " + size).succeeded();
         exchange.as(1, "proposal approve " + proposal).succeeded();
@@ -46,7 +56,8 @@ class StatusOfAFullShareTest {
         for (int node = 0; node < SmallExchange.MEMBERS; node++) {
             exchange.nodes.await(node, "aware of the share", status -> {
                 long usedBytes = status.counters().getOrDefault("shares.disk.used-bytes.0", 0L);
-                return isFull == (usedBytes >= status.counters().getOrDefault("shares.disk.limit-bytes.0", 0L));
+                return isFull
+                        == (usedBytes >= status.counters().getOrDefault("shares.disk.limit-bytes.0", Long.MAX_VALUE));
             });
         }
     }

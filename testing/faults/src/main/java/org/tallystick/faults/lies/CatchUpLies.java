@@ -111,6 +111,7 @@ final class CatchUpLies extends LieFamily {
                 real.echoMicros(),
                 real.heard(),
                 real.fitness(),
-                real.storedStart());
+                real.storedStart(),
+                real.hasSteppedDown());
     }
 }
