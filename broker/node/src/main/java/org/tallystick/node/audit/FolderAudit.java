@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
@@ -77,12 +79,20 @@ public final class FolderAudit {
             }
             var audit = new FolderAudit(view.history(), withChangesIn(folder, roster, report), report);
             audit.checkAll(view.seat().groupId(), view.partitions());
-            return Optional.of(audit.roster.memberName(view.seat().member()) + " in group "
+            return Optional.of(holdersOf(view.seat().member(), audit.roster) + " in group "
                     + view.seat().groupId());
         } catch (StorageException | DamagedHistoryException | MalformedException e) {
             report.onProblem(findingIn(String.valueOf(e.getMessage())));
             return Optional.empty();
         }
+    }
+
+    /** A folder states only its seat, so it may be that of any member who has held that. */
+    private static String holdersOf(int seat, Roster roster) {
+        return IntStream.rangeClosed(0, roster.epoch())
+                .mapToObj(epoch -> roster.seatHistory().holderIn(epoch, seat).name())
+                .distinct()
+                .collect(Collectors.joining(" or its successor "));
     }
 
     /** A node keeps the proof of each change, which its governance log may lack. They count only from the given roster on. */

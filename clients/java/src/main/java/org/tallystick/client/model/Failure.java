@@ -54,7 +54,7 @@ public enum Failure {
     ID_EXPIRED,
     /** Sequence numbers belong to one ID, and this publisher renews its own. The message was not published. */
     NO_FIXED_ID,
-    /** A later process has taken over this publisher ID. The message was not published. */
+    /** A later process has taken over this publisher ID. The message is not in the log. Only a recovery that loses that takeover can still log it, once. */
     FENCED,
     /** The credential is not valid in this exchange. */
     NOT_AUTHENTIC,

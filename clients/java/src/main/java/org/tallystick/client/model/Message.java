@@ -129,7 +129,7 @@ public final class Message {
         return source.member();
     }
 
-    /** The message is certified like any other, but the exchange may hold newer ones that its source lacks. */
+    /** No quorum has confirmed its source's word. The exchange may hold newer messages. This one is certified, but a recovery may have lost it, or thieves of retired keys may have forged it. */
     public boolean possiblyStale() {
         return source.possiblyStale();
     }

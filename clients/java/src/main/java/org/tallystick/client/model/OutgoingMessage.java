@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message to publish. Start with {@link #of}, and add the rest with the {@code with} methods.
  *
- * @param partition if null, the key's hash picks it as in Kafka, and messages without a key are spread
+ * @param partition if null, the key's hash picks it, and messages without a key are spread. The hash is Kafka's, but for an encrypted topic, whose own is secret
  * @param sequence if null, the publisher takes the next one
  */
 public record OutgoingMessage(
