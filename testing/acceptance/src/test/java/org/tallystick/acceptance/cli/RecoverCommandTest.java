@@ -353,6 +353,7 @@ class RecoverCommandTest {
             tally("proposal approve " + member + as(other)).succeeded();
         }
         tally("roster enact " + member).succeeded();
+        tally("roster status --wait 180").succeeded();
         tally("roster update exchange/roster.json").succeeded();
         Files.move(
                 folder.resolve("next.key"),
