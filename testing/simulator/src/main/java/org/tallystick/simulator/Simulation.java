@@ -526,7 +526,7 @@ public final class Simulation {
 
     /**
      * P8 owes progress if a quorum of honest members remember their votes, and then the liars get no pause. With fewer, a
-     * member needs a liar's vote to rejoin, so the liars stop until it has. They may have done lasting harm to their own nodes, so nothing is owed unless that works.
+     * member needs a liar's vote to rejoin, so the liars stop until it has. They may have done lasting harm to their own nodes, so the rejoining is owed only if a quorum of nodes vote.
      */
     private boolean awaitAQuorumOfHonestVoters() {
         BooleanSupplier hasQuorum = () -> groups.stream()
@@ -540,8 +540,16 @@ public final class Simulation {
         world.record(Milestone.LIARS_PAUSED_FOR_A_REJOIN, "calm");
         setLying(false);
         boolean isOwed = exchange.reaches(hasQuorum, SimulatedExchange.PATIENCE_MICROS / 2);
+        if (!isOwed && groups.stream().allMatch(this::hasAQuorumThatVotes)) {
+            exchange.runUntil(hasQuorum);
+            isOwed = true;
+        }
         setLying(true);
         return isOwed;
+    }
+
+    private boolean hasAQuorumThatVotes(SimulatedExchange group) {
+        return IntStream.range(0, founders.size()).filter(member -> group.member(member).isVoting()).count() >= founders.quorum();
     }
 
     /** Those that can be spared stay down, so that nothing can wait for their return. */
