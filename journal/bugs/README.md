@@ -462,6 +462,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-8](bug-ops-8.md) | OPS-8: `tally dev` wrote over an exchange's secret keys |
 | [bug-ops-9](bug-ops-9.md) | OPS-9: a node that booted before its name resolved stayed down |
 | [bug-ops-204](bug-ops-204.md) | OPS-204: `tally status` exited 0 for a member whose share was 0 |
+| [bug-ops-209](bug-ops-209.md) | OPS-209: a newcomer stood for the member that it had replaced |
 | [bug-new-status-1](bug-new-status-1.md) | NEW-STATUS-1: a group with nodes that had stepped down was called halted |
 | [bug-ops-10](bug-ops-10.md) | OPS-10: `/ready`, the metrics and the alerts counted members with full disks as voters |
 | [bug-ops-11](bug-ops-11.md) | OPS-11: `doctor` found no problem with a frozen node, or with another program on both ports |
@@ -477,6 +478,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | Page | What went wrong |
 |---|---|
 | [bug-ci-201](bug-ci-201.md) | CI-201: a member whose node was away got a burst at each other node |
+| [bug-rev-8](bug-rev-8.md) | REV-8: a wiped member that never rejoined could pass the simulator |
+| [bug-rev-11](bug-rev-11.md) | REV-11: the promise check ignored a last reader that had died |
 | [bug-ci-203](bug-ci-203.md) | CI-203: a test's bare client waited for ever at a node that had stepped down |
 | [bug-ci-202](bug-ci-202.md) | CI-202: a race in kafkajs failed a test of the gateway |
 | [bug-chk-2](bug-chk-2.md) | CHK-2: a dead or censoring leader kept out every message whose ID had under a minute to live |

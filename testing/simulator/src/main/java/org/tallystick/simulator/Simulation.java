@@ -549,7 +549,10 @@ public final class Simulation {
     }
 
     private boolean hasAQuorumThatVotes(SimulatedExchange group) {
-        return IntStream.range(0, founders.size()).filter(member -> group.member(member).isVoting()).count() >= founders.quorum();
+        return IntStream.range(0, founders.size())
+                        .filter(member -> group.member(member).isVoting())
+                        .count()
+                >= founders.quorum();
     }
 
     /** Those that can be spared stay down, so that nothing can wait for their return. */

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
@@ -219,7 +220,11 @@ public final class Decisions {
                     ? Decision.State.APPROVED
                     : Decision.State.ENACTED;
         }
-        boolean isWithdrawn = last.member() == decision.motion().proposer();
+        // Below level 3, a newcomer to the proposer's seat can withdraw the proposal too.
+        boolean isWithdrawn = last.member() == decision.motion().proposer()
+                && (catalog.level() < FormatLevel.THIRD
+                        || roster.memberName(last.member())
+                                .equals(decision.opening().member()));
         int left = roster.members().size() - decision.side(false, roster).size();
         return isWithdrawn || left < motionEffect.quorum() ? Decision.State.REJECTED : Decision.State.OPEN;
     }

@@ -54,6 +54,7 @@ class NewcomersNamespaceTest {
                             PrivateKeys.generate(random).publicKeys(), new Address(name, 1), new Address(name, 2)))
                     .toList())));
     private final Catalog catalog = new Catalog(roster);
+    private final SigningKey newcomer = SigningKey.generate(random);
     private int level = FormatLevel.LATEST;
 
     @ParameterizedTest
@@ -169,6 +170,24 @@ class NewcomersNamespaceTest {
         assertThat(catalog.topic("fence.registers")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
+    void fromLevelThreeItCannotWithdrawWhatTheLeaverProposed(int atLevel) {
+        level = atLevel;
+        log(CUSTOMS, new CreateTopic("debts", 1));
+        var leavers = new Motion(LEAVER, 1, 1000, "a reason", List.of(new DeleteTopic("debts")));
+        log(CUSTOMS, OpenMotion.sign(roster.exchange(), authorities.get(LEAVER), leavers));
+        Motion change = propose("insurer");
+        approve(change);
+        log(CUSTOMS, Enactment.of(catalog.decisions().on(change.digest()).orElseThrow(), roster));
+
+        assertThat(log(CUSTOMS, MotionVote.sign(roster.exchange(), newcomer, leavers.digest(), LEAVER, false)))
+                .isEmpty();
+
+        assertThat(catalog.decisions().on(leavers.digest()).orElseThrow().state())
+                .isEqualTo(atLevel < FormatLevel.THIRD ? Decision.State.REJECTED : Decision.State.OPEN);
+    }
+
     private void voteToDelete(String topic) {
         var motion = new Motion(CUSTOMS, 2, 1000, "a reason", List.of(new DeleteTopic(topic)));
         log(CUSTOMS, OpenMotion.sign(roster.exchange(), authorities.get(CUSTOMS), motion));
@@ -183,7 +202,7 @@ class NewcomersNamespaceTest {
 
     private Motion propose(String name) {
         var node = new NodeEntry(PrivateKeys.generate(random).publicKeys(), new Address(name, 1), new Address(name, 2));
-        var holder = new Member(name, SigningKey.generate(random).verifyingKey());
+        var holder = new Member(name, newcomer.verifyingKey());
         var change = new ChangeSeat(new SeatChange(1, LEAVER, holder, false, List.of(new SeatChange.Node(0, node))));
         var motion = new Motion(CUSTOMS, 1, 1000, "a reason", List.of(change));
         log(CUSTOMS, OpenMotion.sign(roster.exchange(), authorities.get(CUSTOMS), motion));

@@ -222,7 +222,9 @@ class RosterChangesTest {
             former.process().ifPresent(process -> process.onExit().join());
             assertThat(former.log()).contains("have given the seat of " + leaving + " to railway");
         }
-        assertThat(tally("audit " + files.dataFolder(4, 0) + " --roster latest.json").succeeded().out())
+        assertThat(tally("audit " + files.dataFolder(4, 0) + " --roster latest.json")
+                        .succeeded()
+                        .out())
                 .contains("the data of " + leaving + " or its successor railway");
         authorities.put(4, folder.resolve("rail.key"));
         tally("credential issue wagons --authority rail.key --roster latest.json")
