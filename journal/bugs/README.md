@@ -551,6 +551,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-3](bug-kb-3.md) | KB-3: a recovery dropped what the cold stores held |
 | [bug-kb-1](bug-kb-1.md) | KB-1: snapshots without their marks gave acknowledged offsets to other messages |
 | [bug-ops-402](bug-ops-402.md) | OPS-402: a backup passed for the latest folder after a command of a recovery |
+| [bug-ops-401](bug-ops-401.md) | OPS-401: a recovery lost a topic that was trimmed before its first upload |
+| [bug-kb-18](bug-kb-18.md) | KB-18: a full store never expired anything |
+| [bug-kb-25](bug-kb-25.md) | KB-25: three leftovers of cold history |
+| [bug-store-207](bug-store-207.md) | STORE-207: after a full disk, every start filled it again |
 | [bug-store-208](bug-store-208.md) | STORE-208: a node that gave up cold history fetched nothing back |
 | [bug-store-204](bug-store-204.md) | STORE-204: an odd answer of a store halted the node, or passed for an empty bucket |
 | [bug-store-205](bug-store-205.md) | STORE-205: a hanging store kept a node from stopping |

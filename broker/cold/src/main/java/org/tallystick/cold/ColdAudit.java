@@ -30,7 +30,7 @@ final class ColdAudit {
     ColdAudit(ColdParts parts, Function<Integer, SegmentUploader> uploaders) {
         this.parts = parts;
         this.uploaders = uploaders;
-        starts = new StartKeeper(parts.store(), parts.bucket());
+        starts = parts.starts();
     }
 
     /** Returns how long to rest. A store that has lost something has probably lost more, so then it goes on at once. */
@@ -38,6 +38,8 @@ final class ColdAudit {
         if (left.isEmpty()) {
             left.addAll(parts.partitions());
             pauseMillis = parts.settings().auditMillis() / (left.size() + 1);
+            parts.reserve().lookAgain();
+            new LostTopics(parts).expire();
             starts.renewGovernance();
         }
         boolean isWhole = left.isEmpty() || audit(left.remove());
@@ -93,7 +95,7 @@ final class ColdAudit {
         do {
             page = parts.bucket().namesAfter(partition, last == null ? "" : last.text(), NodeBucket.KEYS_PER_LISTING);
             if (!isStartKept && page.stream().anyMatch(isExpired)) {
-                isStartKept = starts.keep(partition) >= trimmed;
+                isStartKept = parts.reserve().ifNeedBeFor(() -> starts.keep(partition)) >= trimmed;
             }
             for (SegmentName name : page) {
                 if (isStartKept && isExpired.test(name)) {
@@ -110,7 +112,7 @@ final class ColdAudit {
             parts.bucket().deleteResumePoint(partition);
         }
         if (!isStartKept) {
-            starts.renew(partition);
+            starts.renew(partition, last != null && isJudged.test(last));
         }
         return named;
     }

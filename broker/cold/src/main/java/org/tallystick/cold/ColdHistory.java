@@ -54,7 +54,7 @@ public final class ColdHistory implements AutoCloseable {
         var counters = new ColdCounters(warnings);
         var bucket = new NodeBucket(cold, seat, counters);
         var log = new ColdLog(bucket, store, cold.settings());
-        parts = new ColdParts(store, bucket, log, new SegmentCutter(store, cold.settings()), cold.settings(), counters);
+        parts = new ColdParts(store, bucket, log, new SegmentCutter(store, cold.settings()), new StartKeeper(store, bucket), new RoomReserve(bucket), cold.settings(), counters);
         inventory = new InventoryKeeper(parts, seat.ordersGovernance());
         store.localLog().readOnFrom(log);
     }

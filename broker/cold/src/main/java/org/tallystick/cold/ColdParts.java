@@ -1,5 +1,8 @@
 package org.tallystick.cold;
 
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.cold.segment.SegmentDraft;
+import java.io.IOException;
 import java.util.List;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.governance.Catalog;
@@ -11,6 +14,8 @@ record ColdParts(
         NodeBucket bucket,
         ColdLog log,
         SegmentCutter cutter,
+        StartKeeper starts,
+        RoomReserve reserve,
         ColdSettings settings,
         ColdCounters counters) {
     /** All but the governance log, which every start replays, in their order. */
@@ -18,6 +23,16 @@ record ColdParts(
         return store.localLog().partitions().stream()
                 .filter(id -> id != Catalog.GOVERNANCE_PARTITION)
                 .toList();
+    }
+
+    /** A segment that begins a trimmed log is of no use to a recovery without the trim point, so that goes first (P1). */
+    SegmentName put(int partition, SegmentDraft draft) throws IOException {
+        return reserve.beside(draft.weightBytes(), () -> {
+            if (draft.afterHeight() > 0 && draft.afterHeight() <= store.startHeight(partition)) {
+                var _ = starts.keep(partition);
+            }
+            return bucket.put(draft);
+        });
     }
 
     /** Keeps whatever the disk still has of these heights, and has the rest fetched from peers. Both are then uploaded again. */

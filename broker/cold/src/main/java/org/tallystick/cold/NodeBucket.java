@@ -170,6 +170,25 @@ final class NodeBucket {
         delete(startFolderOf(partition) + name);
     }
 
+    boolean hasReserveOf(int bytes) throws IOException {
+        try {
+            return get(reserveKey(), bytes - 1, 1).filter(last -> last.length == 1).isPresent();
+        } catch (MalformedException damaged) {
+            return false;
+        }
+    }
+
+    void putReserve(byte[] noise) throws IOException {
+        var _ = request(() -> {
+            objects.put(reserveKey(), noise);
+            return noise;
+        });
+    }
+
+    void deleteReserve() throws IOException {
+        delete(reserveKey());
+    }
+
     void putInventory(Inventory inventory) throws IOException {
         store(inventoryKey(), seal.close(inventoryKey(), inventory.encode()));
     }
@@ -343,5 +362,9 @@ final class NodeBucket {
 
     private String inventoryKey() {
         return prefix + "inventory";
+    }
+
+    private String reserveKey() {
+        return prefix + "reserve";
     }
 }

@@ -79,7 +79,7 @@ final class SegmentReleaser {
         SegmentCutter.Cut cut = parts.cutter().cut(partition, height, SegmentCutter.endOfGap(names, height));
         if (cut.draft() == null) {
             dueAtMillis = Math.min(dueAtMillis, now.millis() + parts.settings().uploadMillis());
-        } else if (!releaseIfWhole(parts.bucket().put(cut.draft()))) {
+        } else if (!releaseIfWhole(parts.put(partition, cut.draft()))) {
             throw parts.bucket().notGivenBack();
         }
         return cut.lastHeight();

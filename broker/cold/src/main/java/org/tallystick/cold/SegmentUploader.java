@@ -34,6 +34,9 @@ final class SegmentUploader {
     /** False until a listing has shown that the store has nothing beyond {@link #uploadedHeight}. */
     private boolean isAtTheEnd;
 
+    /** That of the batch at {@link #uploadedHeight}, or an earlier one. */
+    private int uploadedEpoch;
+
     private long listAgainAtMillis;
     private long lookedAtMillis;
     private @Nullable Waiting waiting;
@@ -94,6 +97,9 @@ final class SegmentUploader {
 
     /** A segment whose time has come waits a little longer for a checkpoint, so that the resume point lies near its end. */
     private boolean isDue(LogSize size, ColdMoment now) {
+        if (hasNewKeys(size)) {
+            return true;
+        }
         if (waiting == null) {
             if (totalBytesUploaded.isEmpty()) {
                 return true;
@@ -113,6 +119,24 @@ final class SegmentUploader {
         return bytes >= settings.segmentBytes() || lateMillis >= graceMillis;
     }
 
+    /**
+     * A recovery keeps nothing for which only retired keys vouch. So the checkpoint that follows a change of keys does not wait, however
+     * idle its partition is (P1).
+     */
+    private boolean hasNewKeys(LogSize size) {
+        if (uploadedEpoch < size.epoch() && uploadedHeight > 0) {
+            try {
+                uploadedEpoch = parts.store()
+                        .readBatch(partition, uploadedHeight)
+                        .map(last -> last.batch().epoch())
+                        .orElse(uploadedEpoch);
+            } catch (DamagedHistoryException unknown) {
+                // An early upload does no harm.
+            }
+        }
+        return uploadedEpoch < size.epoch();
+    }
+
     private void uploadNext(LogSize size, ColdMoment now, boolean hasResumePoint) throws IOException {
         long first = local.nextOnDisk(partition, uploadedHeight);
         if (first > size.height()) {
@@ -128,6 +152,7 @@ final class SegmentUploader {
         if (draft != null
                 && waiting == null
                 && !hasResumePoint
+                && !hasNewKeys(size)
                 && cut.lastHeight() >= size.height()
                 && draft.weightBytes() < parts.settings().segmentBytes()) {
             waiting = new Waiting(now.at(draft.firstMillis()), size.totalBytes() - draft.batchBytes());
@@ -136,13 +161,14 @@ final class SegmentUploader {
         upload(cut);
         if (cut.lastHeight() >= size.height()) {
             totalBytesUploaded = OptionalLong.of(size.totalBytes());
+            uploadedEpoch = size.epoch();
         }
         if (!hasResumePoint) {
             askForResumePoint();
         }
     }
 
-    /** After a start, or a loss in the store. It goes by names alone, and fills the gaps between them from the disk. */
+    /** After a start, or a loss in the store. Within the log it goes by names alone, and fills the gaps between them from the disk. */
     private void passWhatIsThere(LogSize size, ColdMoment now) throws IOException {
         long first = local.nextOnDisk(partition, uploadedHeight);
         List<SegmentName> names = parts.bucket().namesFrom(partition, first, NodeBucket.MAX_CANDIDATES);
@@ -153,7 +179,7 @@ final class SegmentUploader {
         goOnAfter(reached);
         long end = SegmentCutter.endOfGap(names, first);
         if (names.size() < NodeBucket.MAX_CANDIDATES
-                && (names.isEmpty() || names.getLast().lastHeight() <= reached)) {
+                && !mayContinueLog(names, reached)) {
             isAtTheEnd = true;
         } else if (reached < first && end <= size.height()) {
             upload(parts.cutter().cut(partition, first, end));
@@ -169,9 +195,29 @@ final class SegmentUploader {
         }
     }
 
+    /** False if all that lies beyond the height is made up, or is of a branch that a recovery has given up. */
+    private boolean mayContinueLog(List<SegmentName> names, long reached) throws IOException {
+        long head = parts.store().height(partition);
+        for (SegmentName name : names) {
+            if (name.lastHeight() > reached && (name.lastHeight() <= head || isSealedAndKept(name))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSealedAndKept(SegmentName name) throws IOException {
+        try {
+            return !local.enactedRecovery()
+                    .givesUp(parts.bucket().directoryOf(name).blocks().getLast().last());
+        } catch (MalformedException madeUp) {
+            return false;
+        }
+    }
+
     private void upload(SegmentCutter.Cut cut) throws IOException {
         if (cut.draft() != null) {
-            var _ = parts.bucket().put(cut.draft());
+            var _ = parts.put(partition, cut.draft());
         }
         goOnAfter(cut.lastHeight());
     }

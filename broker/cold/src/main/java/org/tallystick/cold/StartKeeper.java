@@ -12,14 +12,15 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.Store;
 
 /**
- * Keeps a partition's certified trim point in the object store, from before the first segment is deleted there. A backup of the data
- * folder has an older one, and could otherwise prove to nobody that the log may begin with what is left (P1). See {@link BackupUpdate}.
+ * Keeps a partition's certified trim point in the object store, whenever the segments there do not begin with the log's first batch.
+ * A backup of the data folder has an older one, and could otherwise prove to nobody that the log may begin with what is left (P1). See
+ * {@link BackupUpdate}. Thread-safe.
  */
 final class StartKeeper {
     private final Store store;
     private final NodeBucket bucket;
     private final GovernanceCopy governance;
-    private int keptEpoch;
+    private volatile int keptEpoch;
 
     StartKeeper(Store store, NodeBucket bucket) {
         this.store = store;
@@ -38,10 +39,11 @@ final class StartKeeper {
     }
 
     private boolean keepsEpochOf(BatchHeader trim) throws IOException {
-        if (store.height(Catalog.GOVERNANCE_PARTITION) >= trim.governanceHeight()) {
-            keepGovernanceUpTo(trim.epoch());
+        if (store.height(Catalog.GOVERNANCE_PARTITION) < trim.governanceHeight()) {
+            return keptEpoch >= trim.epoch();
         }
-        return keptEpoch >= trim.epoch();
+        keepGovernanceUpTo(trim.epoch());
+        return true;
     }
 
     private void keepGovernanceUpTo(int epoch) throws IOException {
@@ -51,10 +53,10 @@ final class StartKeeper {
         }
     }
 
-    /** A start holds batches and names publishers, so it must follow the trim point even when no segment is left to delete. */
-    void renew(int partition) throws IOException {
+    /** The store may have lost it. And it holds batches and names publishers, so it follows the trim point even when no segment is left. */
+    void renew(int partition, boolean hasSegments) throws IOException {
         if (store.startHeight(partition) > 0
-                && !namesBefore(partition, StartName.ofOwn(store, partition)).isEmpty()) {
+                && (hasSegments || !namesBefore(partition, StartName.ofOwn(store, partition)).isEmpty())) {
             var _ = keep(partition);
         }
     }

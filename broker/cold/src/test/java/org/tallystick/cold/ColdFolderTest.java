@@ -181,6 +181,7 @@ class ColdFolderTest extends ColdHistoryContract {
         assertThat(objects.keys)
                 .satisfiesExactly(
                         key -> assertThat(key).endsWith("/inventory"),
+                        key -> assertThat(key).endsWith("/reserve"),
                         key -> assertThat(key).contains("/seals/"),
                         key -> assertThat(key).endsWith(StartName.ofOwn(node.store, PARTITION)));
     }
@@ -285,6 +286,76 @@ class ColdFolderTest extends ColdHistoryContract {
 
         assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
         assertThat(node.store.startHeight(PARTITION)).isEqualTo(log.store.startHeight(PARTITION));
+    }
+
+    @Test
+    void aRecoveryTakesALogThatWasTrimmedBeforeItsFirstUpload() throws IOException {
+        for (int stretch = 0; stretch < 5; stretch++) {
+            log.publish(450, 1000);
+            log.checkpoint(new Retention(Retention.UNLIMITED, 1_000_000));
+        }
+        assertThat(log.store.startHeight(PARTITION)).isPositive();
+        node.follow();
+        node.isCatchingUp = true; // So no audit runs.
+        node.pass(DAY_MILLIS);
+        node.pass(DAY_MILLIS);
+
+        recoverFrom(List.of());
+
+        assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
+    }
+
+    @Test
+    void aTrimPointThatTheStoreHasLostIsWrittenAnew() throws IOException {
+        grow(5, new Retention(Retention.UNLIMITED, 1_000_000));
+        node.pass(DAY_MILLIS);
+        objects.delete(objects.keys.last());
+        assertThat(objects.keys).noneMatch(key -> key.contains("/starts/"));
+        node.pass(DAY_MILLIS);
+
+        recoverFrom(List.of());
+
+        assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
+    }
+
+    @Test
+    void aFullStoreStillExpiresAndThenTakesSegmentsAgain() {
+        grow(6, Retention.DEFAULT);
+        List<String> segments = objects.segments();
+        objects.capacityBytes = objects.usedBytes();
+
+        grow(3, new Retention(Retention.UNLIMITED, 500_000));
+
+        assertThat(objects.segments()).isNotEmpty().doesNotContainAnyElementsOf(segments);
+        assertThat(objects.keys).anyMatch(key -> key.endsWith("/reserve"));
+    }
+
+    @Test
+    void aFalseNameBeyondTheHeadStopsNoResumePoint() throws IOException {
+        grow(1, Retention.DEFAULT);
+        String real = objects.segments().getFirst();
+        var madeUp = new SegmentName(PARTITION, 1_000_000, 1_000_100, log.clockMillis, 0, 1000, 7);
+        objects.put(real.substring(0, real.lastIndexOf('/') + 1) + madeUp.text(), new byte[2000]);
+        restartOn("data", ColdNode.SEAL);
+
+        grow(2, Retention.DEFAULT);
+
+        assertThat(Objects.requireNonNull(node.resumePoint()).head().height())
+                .isEqualTo(log.head().height() - 1);
+    }
+
+    @Test
+    void whatARestoredFolderHeldBeforeItsJumpDoesNotCountAsOnTheDisk() throws IOException {
+        grow(1, Retention.DEFAULT);
+        List<List<JournalRecord>> backup = List.copyOf(log.flushes);
+        grow(2, Retention.DEFAULT);
+        restartOn("restored", ColdNode.SEAL);
+        backup.forEach(node.store::appendAndSync);
+        ResumePoint point = Objects.requireNonNull(node.resumePoint());
+
+        node.store.appendAndSync(List.of(new JournalRecord.Resumed(point)));
+
+        assertThat(node.firstOnDisk()).isGreaterThan(point.head().height());
     }
 
     @Test

@@ -33,6 +33,7 @@ final class ColdNode implements AutoCloseable {
     final Store store;
     final List<String> warnings = new ArrayList<>();
     int repairsAtATime = 100;
+    boolean isCatchingUp;
     private final PeersLog peer;
     private final List<ColdHistory.Chore> chores = new ArrayList<>();
     private @Nullable ColdHistory cold;
@@ -53,7 +54,7 @@ final class ColdNode implements AutoCloseable {
                 _ -> {});
         if (objects != null) {
             cold = new ColdHistory(new ColdStore(objects, seal, SETTINGS), peer.seat(), store, warnings::add);
-            chores.addAll(cold.chores(() -> Long.MAX_VALUE, () -> false));
+            chores.addAll(cold.chores(() -> Long.MAX_VALUE, () -> isCatchingUp));
         }
     }
 

@@ -1,5 +1,7 @@
 package org.tallystick.cold;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +17,8 @@ final class FaultyObjects implements ObjectStore {
     boolean isDown;
     boolean spoilsUploads;
     int listings;
+    long capacityBytes = Long.MAX_VALUE;
+    private final Map<String, Integer> sizes = new HashMap<>();
 
     /** Each fails every read until it is written anew. */
     final Set<String> unreadable = new HashSet<>();
@@ -34,16 +38,24 @@ final class FaultyObjects implements ObjectStore {
         return SegmentName.parse(PeersLog.PARTITION, key.substring(key.lastIndexOf('/') + 1));
     }
 
+    long usedBytes() {
+        return sizes.values().stream().mapToLong(size -> size).sum();
+    }
+
     byte[] whole(String key) throws IOException {
         return real.get(key, 0, 64 * Limits.MIB).orElseThrow();
     }
 
     @Override
     public void put(String key, byte[] bytes) throws IOException {
+        if (usedBytes() + bytes.length > capacityBytes) {
+            throw new IOException("No space left on device");
+        }
         byte[] kept = bytes.clone();
         kept[kept.length / 2] ^= (byte) (spoilsUploads ? 1 : 0);
         reached().put(key, kept);
         keys.add(key);
+        sizes.put(key, bytes.length);
         unreadable.remove(key);
     }
 
@@ -65,6 +77,7 @@ final class FaultyObjects implements ObjectStore {
     public void delete(String key) throws IOException {
         reached().delete(key);
         keys.remove(key);
+        sizes.remove(key);
     }
 
     private ObjectStore reached() throws IOException {

@@ -48,6 +48,9 @@ final class BackgroundWork {
      */
     private static final long RESTART_MILLIS = 20_000;
 
+    /** A pass leaves this part of its usual size free, for its directories, the index and the votes that are cast meanwhile. */
+    private static final int PARTS_FOR_VOTES = 16;
+
     private static final int JOURNAL_PER_COST = 20;
     private static final int THRIFTY_SECONDS = 10;
 
@@ -71,9 +74,18 @@ final class BackgroundWork {
     private final BackgroundTask reclaiming;
     private final ReplayLimit replayLimit;
     private final AtomicLong journalBytes;
+
+    /** The part of {@link #journalBytes} that was never written. */
+    private final long headStartLeftBytes;
+
     private final AtomicLong journalBytesAtLastCall;
 
     private volatile boolean hasRoom = true;
+
+    /** As of the last look at the disk. Another program may have taken the reserve, and a pass that finds no room stops the node. */
+    private volatile boolean passFits;
+
+    private final WriteFailure writeFailure;
     private volatile boolean isStopped;
     private final AtomicLong restartLeftMillis;
 
@@ -97,6 +109,7 @@ final class BackgroundWork {
         replayLimit = new ReplayLimit((double) seat.member() / seat.size());
         long headStartBytes = (long) options.archivePassBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
+        headStartLeftBytes = journalBytes.get() - outcome.unsavedBytes();
         journalBytesAtLastCall = new AtomicLong(journalBytes.get());
         restartLeftMillis = new AtomicLong(outcome.unsavedBytes() >= APPLYING_DUE_BYTES ? RESTART_MILLIS : 0);
         lastArchivePass = () -> outcome.memory().lastArchivePass(outcome.archive(), outcome.stateFiles());
@@ -113,6 +126,13 @@ final class BackgroundWork {
                 .limit(ARCHIVE_HELPERS)
                 .toList();
         reclaiming = new BackgroundTask("reclaiming", this::reclaim, storeState::trimmedBytes, executor, writeFailure);
+        this.writeFailure = writeFailure;
+        passFits = hasRoomForAPass();
+    }
+
+    private boolean hasRoomForAPass() {
+        long realBytes = Math.min(archiving.behind(), journalBytes.get() - headStartLeftBytes);
+        return writeFailure.guard(disk::freeBytes) >= realBytes + storeState.passExtraBytes() + options.archivePassBytes() / PARTS_FOR_VOTES;
     }
 
     /** On the appending thread. */
@@ -126,6 +146,7 @@ final class BackgroundWork {
 
     void onTime(long millis, boolean isRoomLeft) {
         hasRoom = isRoomLeft;
+        passFits = isRoomLeft || hasRoomForAPass();
         replayLimit.onTime(millis);
         restartLeftMillis.updateAndGet(left -> isRoomLeft ? Math.max(0, left - millis) : 0);
         long bytes = journalBytes.get();
@@ -146,8 +167,8 @@ final class BackgroundWork {
         applying.scheduleIfBehindBy(APPLYING_DUE_BYTES);
         boolean isTight = archive.isDiskTight();
         long dueBytes = isTight && hasRoom ? thriftyDueBytes() : options.archivePassBytes();
-        archiving.scheduleIfBehindBy(dueBytes);
-        if (replayLimit.isReachedBy(storeState.unsavedSlices())) {
+        boolean isDue = archiving.behind() >= dueBytes || replayLimit.isReachedBy(storeState.unsavedSlices());
+        if (isDue && passFits) {
             archiving.schedule();
         }
         boolean isUrgent = unsavedShare() >= HURRY_FROM;
@@ -187,8 +208,9 @@ final class BackgroundWork {
         return Math.max(unsavedShare(), (double) applying.behind() / MAX_UNAPPLIED_BYTES);
     }
 
+    /** Waiting does not help a pass that finds no room, and the batches that can free some must still get in (P9). */
     private double unsavedShare() {
-        return (double) archiving.behind() / options.maxUnsavedBytes(hasRoom);
+        return !passFits ? 0 : (double) archiving.behind() / options.maxUnsavedBytes(hasRoom);
     }
 
     /** From now on only {@link #lastArchivePass} and an archive pass that was due already change the folder. */
@@ -198,8 +220,10 @@ final class BackgroundWork {
     }
 
     void lastArchivePass() throws IOException {
-        disk.hurry(true);
-        lastArchivePass.run();
+        if (hasRoomForAPass()) {
+            disk.hurry(true);
+            lastArchivePass.run();
+        }
     }
 
     private void prepareSegment() throws IOException {

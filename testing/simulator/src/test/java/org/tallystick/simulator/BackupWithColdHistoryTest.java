@@ -212,6 +212,20 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void soIsAPartitionThatHasBeenIdleSinceThoseChanges(int restored) {
+        publishAndCool(RETAINED_MESSAGES / 2);
+        exchange.runFor(3 * CHECKPOINT_MICROS);
+        rotateKeysOf(NORTH_PORT, SOUTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK);
+        exchange.runFor(SECOND);
+        List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), sent.size()));
+
+        recoverFromBackups(restored);
+
+        assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
+    }
+
     /** The checkpoint that proves the stored trim point is lost, and so can anchor nothing. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})

@@ -40,6 +40,10 @@ public final class FolderObjects implements ObjectStore {
         synchronized (DRAFT_LOCKS.get(Math.floorMod(folder.hashCode(), DRAFT_LOCKS.size()))) {
             try (var out = Files.newOutputStream(draft)) {
                 ObjectBytes.write(out, bytes);
+            } catch (IOException e) {
+                // On a full volume it has taken all the room that was left.
+                Files.deleteIfExists(draft);
+                throw e;
             }
             sync(draft);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

@@ -89,6 +89,10 @@ public final class SegmentDraft {
         return entries.isEmpty();
     }
 
+    public long afterHeight() {
+        return afterHeight;
+    }
+
     public long lastHeight() {
         return head.height();
     }

@@ -206,9 +206,9 @@ public final class Archive {
                 .toList();
     }
 
-    /** The lowest height from this one on that some block holds, or {@link Long#MAX_VALUE}. */
-    public long firstHeightFrom(int partition, long height) throws IOException {
-        return index.firstHeightFrom(partition, height);
+    /** The lowest height from this one on that some block of the log as it stands holds, or {@link Long#MAX_VALUE}. */
+    public long firstHeightFrom(int partition, long height, long skippedTo) throws IOException {
+        return index.firstHeightFrom(partition, height, entry -> entry.start().skippedTo() == skippedTo);
     }
 
     /** The greatest height between these two at which a block ends, or else {@code above}. */

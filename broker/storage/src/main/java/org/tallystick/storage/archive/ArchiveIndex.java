@@ -140,14 +140,14 @@ final class ArchiveIndex {
     }
 
     /** Blocks lie in the order of their ends, so one that comes later may begin up to a range earlier. */
-    long firstHeightFrom(int partition, long height) throws IOException {
+    long firstHeightFrom(int partition, long height, Predicate<BlockEntry> isUsable) throws IOException {
         byte[] end = blockKey(partition, Long.MAX_VALUE, 0);
         long[] first = {Long.MAX_VALUE};
         store.scan(blockKey(partition, height, Long.MAX_VALUE), (key, value) -> {
             if (Arrays.compareUnsigned(key, end) > 0) {
                 return false;
             }
-            BlockEntry block = intact(key, value, BlockEntry::read).orElse(null);
+            BlockEntry block = intact(key, value, BlockEntry::read).filter(isUsable).orElse(null);
             if (block != null) {
                 first[0] = Math.min(
                         first[0], Math.max(height, block.start().parent().height() + 1));

@@ -191,7 +191,7 @@ public final class BlockLocator {
         try {
             if (!bounds.holds(from)
                     || storeState.recentBlockHolding(partition, from).isPresent()
-                    || archive.firstHeightFrom(partition, from) == from) {
+                    || archive.firstHeightFrom(partition, from, bounds.skippedTo()) == from) {
                 return from;
             }
             long recent = bounds.head().height() + 1;
@@ -203,7 +203,7 @@ public final class BlockLocator {
                 low = isRecent ? low : middle + 1;
             }
             // The archive is asked again, since blocks may have moved there meanwhile.
-            return Math.min(recent, archive.firstHeightFrom(partition, from));
+            return Math.min(recent, archive.firstHeightFrom(partition, from, bounds.skippedTo()));
         } catch (IOException e) {
             // Reading that height reports it.
             return from;

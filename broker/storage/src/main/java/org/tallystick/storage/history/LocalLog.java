@@ -1,5 +1,6 @@
 package org.tallystick.storage.history;
 
+import org.tallystick.ledger.governance.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,6 +69,16 @@ public final class LocalLog implements TrimState {
     /** The last that the node knows. A log which that has given up has an earlier one as its {@link #branch}. */
     public RecoveryBases enactedRecovery() {
         return storeState.enactedRecovery();
+    }
+
+    /** See {@link Catalog#isLost}. */
+    public boolean isLost(int partition) {
+        return storeState.askCatalog(catalog -> catalog.isLost(partition));
+    }
+
+    /** See {@link Catalog#recoveryStatedAt}. */
+    public long recoveryStatedAt() {
+        return storeState.askCatalog(Catalog::recoveryStatedAt);
     }
 
     /** See {@link StoreState#atNextCheckpoint}. */

@@ -1,5 +1,7 @@
 package org.tallystick.storage.state;
 
+import java.util.function.Function;
+import org.tallystick.ledger.governance.Catalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -365,7 +367,7 @@ public final class StoreState implements TrimState {
     public LogSize size(int partition) {
         return locked(() -> {
             LogState log = partitionOf(partition).log;
-            return new LogSize(log.height(), log.summary().totalBytes(), state.catalog.retentionOf(partition));
+            return new LogSize(log.height(), log.summary().totalBytes(), log.summary().epoch(), state.catalog.retentionOf(partition));
         });
     }
 
@@ -383,6 +385,12 @@ public final class StoreState implements TrimState {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** The question is asked under the lock, and must keep nothing of the catalog. */
+    public <T> T askCatalog(Function<Catalog, T> question) {
+        applyQueued();
+        return locked(() -> question.apply(state.catalog));
     }
 
     public Retention retention(int partition) {

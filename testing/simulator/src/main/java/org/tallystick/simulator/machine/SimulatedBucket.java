@@ -151,7 +151,9 @@ public final class SimulatedBucket implements ObjectStore {
         refuseIf(state == State.DOWN);
         drop(key);
         unspoilt.remove(key);
-        world.coverage().count(Milestone.COLD_SEGMENT_EXPIRED);
+        if (!key.endsWith("/reserve")) {
+            world.coverage().count(Milestone.COLD_SEGMENT_EXPIRED);
+        }
     }
 
     private void keep(String key, byte[] bytes) {

@@ -1,0 +1,61 @@
+package org.tallystick.cold;
+
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.ledger.governance.Catalog;
+import java.io.IOException;
+import java.util.List;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.storage.history.LocalLog;
+
+/**
+ * Expires the objects of topics whose creation a recovery has lost. No trim point will ever pass them, and their retention is lost too.
+ * They may be the only copy of what was lost, so they stay for the default retention from that recovery on, by certified time.
+ */
+final class LostTopics {
+    private final ColdParts parts;
+    private final LocalLog local;
+
+    LostTopics(ColdParts parts) {
+        this.parts = parts;
+        local = parts.store().localLog();
+    }
+
+    void expire() throws IOException {
+        long statedAt = local.recoveryStatedAt();
+        if (statedAt > 0 && isLongAgo(statedAt)) {
+            for (int partition : parts.bucket().inventory().partitions()) {
+                if (local.isLost(partition) && parts.store().height(partition) == 0) {
+                    delete(partition);
+                }
+            }
+        }
+    }
+
+    private boolean isLongAgo(long governanceHeight) {
+        try {
+            return parts.store()
+                    .readBatch(Catalog.GOVERNANCE_PARTITION, governanceHeight)
+                    .filter(stated -> local.newestMillis() - stated.batch().timeMillis() > Retention.DEFAULT.millis())
+                    .isPresent();
+        } catch (DamagedHistoryException awaitsRepair) {
+            return false;
+        }
+    }
+
+    /** Later rounds go on with a long one. */
+    private void delete(int partition) throws IOException {
+        NodeBucket bucket = parts.bucket();
+        List<SegmentName> names = bucket.namesAfter(partition, "", NodeBucket.KEYS_PER_LISTING);
+        if (!names.isEmpty()) {
+            bucket.deleteResumePoint(partition);
+        }
+        for (String start : bucket.startsAfter(partition, "")) {
+            bucket.deleteStart(partition, start);
+        }
+        for (SegmentName name : names) {
+            bucket.delete(name);
+            parts.counters().expiredSegments.increment();
+        }
+    }
+}
