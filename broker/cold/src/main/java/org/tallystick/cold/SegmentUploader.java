@@ -1,5 +1,7 @@
 package org.tallystick.cold;
 
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;

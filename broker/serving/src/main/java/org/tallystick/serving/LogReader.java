@@ -252,6 +252,26 @@ final class LogReader {
                 .orElse(null);
     }
 
+    /**
+     * The publisher's row by the latest checkpoint, or null if it has published since. Unlike its latest slice, that never leaves the
+     * disk, so a member can vouch for a saved position while its object store is down.
+     */
+    @Nullable
+    FinalSequenceProof unchangedRow(int partition, PublisherId publisher) {
+        CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
+        if (latest == null || !mayShow(latest.batch())) {
+            return null;
+        }
+        long height = latest.batch().header().height();
+        // After a jump it can be a peer's, from beyond this log's end.
+        if (height > history.height(partition) || history.heightOfLatest(partition, publisher).orElse(0L) > height) {
+            return null;
+        }
+        return history.sequencesBefore(partition, height)
+                .map(table -> new FinalSequenceProof(table.prove(publisher.rowKey()), latest))
+                .orElse(null);
+    }
+
     /** Empty if the batch has just been trimmed. */
     private Optional<ToClient.Logged> lastMatch(int partition, long height, Predicate<SliceHeader> isWanted) {
         Optional<CertifiedBatch> stored = history.readBatch(partition, height);

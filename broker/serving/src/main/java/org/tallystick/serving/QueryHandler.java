@@ -60,8 +60,12 @@ final class QueryHandler {
         int partition = query.partition();
         // The proof holds a checkpoint, and any app can make up an ID. So only the topic's publishers get it without
         // the right to read.
+        boolean isNamed = query.publisher().isNamed();
         answerFromLog(
-                id, partition, () -> isOwn(query.publisher()) && session.mayPublish(partition), false, (log, _) -> {
+                id, partition, () -> isOwn(query.publisher()) && session.mayPublish(partition), isNamed, (log, reach) -> {
+                    if (isNamed) {
+                        return new ToClient.FinalSequence(id, partition, log.unchangedRow(partition, query.publisher()), reach.possiblyStale());
+                    }
                     boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());
                     return new ToClient.FinalSequence(
                             id, partition, log.finalSequence(partition, query.publisher()), isToCome);

@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.client.model.PublisherOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -244,6 +245,25 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         recoverFromBackups(restored);
 
         assertThat(readOnlyAt(INSURER).texts()).isEqualTo(unexpired);
+    }
+
+    @Test
+    void aLostTopicLeavesTheStoresAfterTheDefaultRetention() {
+        Topic lost = topicOf("lost", 1);
+        desk.publish(lost, 0, "lost", 20_000);
+        exchange.runFor(10 * SECOND);
+        SimulatedBucket bucket = Objects.requireNonNull(member(CUSTOMS).storage().bucket());
+        reporting = RecoveryAttempt::reportAsItIs;
+        recoverFromBackups(7);
+        publishAndCool(RETAINED_MESSAGES);
+        assertThat(bucket.segments()).anyMatch(name -> name.partition() == lost.partitionId(0));
+
+        all.forEach(machine -> machine.clock().setDateError(Retention.DEFAULT.millis()));
+        var writer = new TestPublisher(exchange, exchange.newApp(CUSTOMS, "late"), PublisherOptions.DEFAULT.withInstance(1));
+        writer.send(topic, 0, "a month later").await();
+        exchange.runFor(2 * CHECKPOINT_MICROS);
+
+        assertThat(bucket.segments()).noneMatch(name -> name.partition() == lost.partitionId(0)).anyMatch(name -> name.partition() == partition);
     }
 
     private void loseSegmentsAndInventory(SimulatedMachine machine) {

@@ -143,38 +143,7 @@ public final class QuorumQuery {
      * have yet to enact it would show a lost slice, and together they can outnumber the rest of a mere quorum.
      */
     public static void askForLastSlice(Route route, Supplier<ProvenLastSlice> inquiries, Consumer<LastSlice> whenDone) {
-        var shownByRecovery = new TreeMap<Integer, ProvenLastSlice>();
-        var counted = new AnswersByKey<Integer>(route);
-        var heard = new BitSet();
-        ToIntFunction<Integer> naming = recovery -> Collections.frequency(counted.values(), recovery);
-        IntSupplier mostNamed = () ->
-                counted.values().stream().max(Comparator.comparingInt(naming)).orElse(0);
-        runUntil(
-                route,
-                inquiries.get()::question,
-                (member, answer) -> {
-                    int recovery = route.linkTo(member).recovery();
-                    heard.set(
-                            member,
-                            shownByRecovery
-                                    .computeIfAbsent(recovery, any -> inquiries.get())
-                                    .accept(answer));
-                    if (heard.get(member) && isCounted(route, answer)) {
-                        counted.add(member, recovery);
-                    }
-                    return heard.get(member);
-                },
-                any -> naming.applyAsInt(mostNamed.getAsInt()) >= route.members.quorum(),
-                any -> {
-                    int recovery = mostNamed.getAsInt();
-                    int answers = naming.applyAsInt(recovery);
-                    ProvenLastSlice latest = shownByRecovery.get(recovery);
-                    ProvenLastSlice kept =
-                            latest != null && answers >= route.members.quorum() && latest.setAsideWhatIsLost(recovery)
-                                    ? latest
-                                    : null;
-                    whenDone.accept(new LastSlice(kept, recovery, answers, heard.cardinality()));
-                });
+        new LastSliceQuery(route, inquiries, whenDone).ask();
     }
 
     private static void ask(
@@ -215,7 +184,7 @@ public final class QuorumQuery {
     }
 
     /** P5: a client that may use only one member takes its word on a publisher's last slice. One member never showed that nothing is newer. */
-    private static boolean isCounted(Route route, ToClient answer) {
+    static boolean isCounted(Route route, ToClient answer) {
         boolean isMarked = answer instanceof ToClient.Answer said && said.possiblyStale();
         return !isMarked || (route.members.isHomeOnly() && answer instanceof ToClient.Latest);
     }

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import org.tallystick.ledger.log.SequenceEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,9 @@ public final class ProvenLastSlice implements Inquiry {
     private final int partition;
     /** Earlier slices are kept too, because a later one may turn out to be lost. */
     private final List<Shown> shown = new ArrayList<>();
+
+    /** The furthest of the rows that have been accepted in place of a slice. */
+    private long nextOfRows;
 
     public ProvenLastSlice(TrustedRoster trusted, PublisherId publisher, int partition) {
         this.trusted = trusted;
@@ -72,7 +76,7 @@ public final class ProvenLastSlice implements Inquiry {
      */
     public boolean setAsideWhatIsLost(int named) {
         shown.removeIf(one -> trusted.mayBeLost(one.batch.certificate()));
-        return trusted.recoveryFor(partition).number() >= named || shown.isEmpty() || recovery() >= named;
+        return nextSequence() >= nextOfRows && (trusted.recoveryFor(partition).number() >= named || shown.isEmpty() || recovery() >= named);
     }
 
     @Override
@@ -109,5 +113,29 @@ public final class ProvenLastSlice implements Inquiry {
                     latestTimeOf(trimmed)));
         }
         return answer instanceof ToClient.Latest;
+    }
+
+    public boolean isOfANamedId() {
+        return publisher.isNamed();
+    }
+
+    public ToNode questionOfRow(long id) {
+        return new ToNode.FinalSequenceQuery(id, publisher, partition);
+    }
+
+    /**
+     * True if the member says that the publisher has come no further than has been proved. Nothing is taken from the answer, so its
+     * proof is not checked: a liar could as well have said that it knows no slice.
+     */
+    public boolean acceptRow(ToClient answer) {
+        if (!(answer instanceof ToClient.FinalSequence said) || said.proof() == null) {
+            return false;
+        }
+        long next = said.proof().rows().entryOf(publisher).map(SequenceEntry::nextSequence).orElse(0L);
+        if (next > nextSequence()) {
+            return false;
+        }
+        nextOfRows = Math.max(nextOfRows, next);
+        return true;
     }
 }

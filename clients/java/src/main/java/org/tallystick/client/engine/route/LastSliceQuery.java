@@ -1,0 +1,102 @@
+package org.tallystick.client.engine.route;
+
+import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.client.engine.verify.ProvenLastSlice;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * One run of {@link QuorumQuery#askForLastSlice}. A member cannot show a slice that has left its disk while its object store is down.
+ * So if too few have answered, all are asked for the publisher's row, which needs only the disk. A member whose row goes no further than
+ * what another has proved counts as if it had shown that itself.
+ */
+final class LastSliceQuery {
+    private interface Round {
+        boolean accept(ProvenLastSlice shown, ToClient answer) throws InvalidProofException;
+    }
+
+    private final Route route;
+    private final Supplier<ProvenLastSlice> inquiries;
+    private final Consumer<QuorumQuery.LastSlice> whenDone;
+    private final Map<Integer, ProvenLastSlice> shownByRecovery = new TreeMap<>();
+    private final AnswersByKey<Integer> counted;
+    private final BitSet heard = new BitSet();
+    private boolean hasAnyReplied;
+
+    LastSliceQuery(Route route, Supplier<ProvenLastSlice> inquiries, Consumer<QuorumQuery.LastSlice> whenDone) {
+        this.route = route;
+        this.inquiries = inquiries;
+        this.whenDone = whenDone;
+        counted = new AnswersByKey<>(route);
+    }
+
+    void ask() {
+        ProvenLastSlice asking = inquiries.get();
+        run(asking::question, ProvenLastSlice::accept, () -> {
+            if (!hasQuorum() && asking.isOfANamedId() && hasAnyReplied && heard.cardinality() < route.members.all().size()) {
+                run(asking::questionOfRow, ProvenLastSlice::acceptRow, this::finish);
+            } else {
+                finish();
+            }
+        });
+    }
+
+    private void run(LongFunction<ToNode> question, Round round, Runnable then) {
+        QuorumQuery.runUntil(route, question, (member, answer) -> take(round, member, answer), any -> hasQuorum(), any -> then.run());
+    }
+
+    private boolean take(Round round, int member, ToClient answer) throws InvalidProofException {
+        hasAnyReplied = true;
+        int recovery = route.linkTo(member).recovery();
+        if (!round.accept(shownByRecovery.computeIfAbsent(recovery, any -> inquiries.get()), answer)) {
+            return false;
+        }
+        heard.set(member);
+        if (QuorumQuery.isCounted(route, answer)) {
+            counted.add(member, recovery);
+        }
+        return true;
+    }
+
+    private void finish() {
+        int recovery = mostNamed();
+        ProvenLastSlice latest = shownByRecovery.get(recovery);
+        ProvenLastSlice kept = latest != null && hasQuorum() && latest.setAsideWhatIsLost(recovery) ? latest : null;
+        whenDone.accept(new QuorumQuery.LastSlice(kept, recovery, naming(recovery), heard.cardinality()));
+    }
+
+    private boolean hasQuorum() {
+        return naming(mostNamed()) >= route.members.quorum();
+    }
+
+    private int mostNamed() {
+        return counted.values().stream().max(Comparator.comparingInt(this::naming)).orElse(0);
+    }
+
+    private int naming(int recovery) {
+        return Collections.frequency(counted.values(), recovery);
+    }
+}
