@@ -6,7 +6,7 @@
 
 **Cause.** The uploader took any such name for a log that it had yet to catch up with. `nextOnDisk` did not ask which blocks belong to the log. The audit lists only the partitions that the node has.
 
-**Fix.** A name beyond the head counts only if its directory is sealed and no recovery has given it up. `nextOnDisk` uses the test that reads use. `LostTopics` deletes the objects of each partition in the inventory that the catalog calls lost.
+**Fix.** A name beyond the head counts only if its directory is sealed and no recovery has given it up. `nextOnDisk` uses the test that reads use. `LostTopics` deletes the objects of each partition in the store that the catalog calls lost.
 
 **Cost and limits.** A lost topic's own retention is lost with it, and its objects may be the only copy. So they stay for 30 days after the recovery.
 

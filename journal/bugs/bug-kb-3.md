@@ -10,6 +10,6 @@
 
 A jump to the resume point would have been quicker. It was rejected because it drops what the disk holds below that point, and would claim segments that nobody has read.
 
-**Cost and limits.** The command reads all the history that the folder lacks, and lets it leave the disk again when that is short. There is one new kind of object, and a small object for each decision. A store of level 2 has no inventory until its node is upgraded, so only the partitions that the folder knows are searched there. What had not been uploaded is lost as before.
+**Cost and limits.** The command reads all the history that the folder lacks, and lets it leave the disk again when that is short. There is one new kind of object, and a small object for each decision. [OPS-405](bug-ops-405.md) has since replaced the list of partitions. What had not been uploaded is lost as before.
 
 **Test.** `ColdFolderTest`, the three tests that begin with `aRecovery`, and `ReportDuringAnOutageTest`.

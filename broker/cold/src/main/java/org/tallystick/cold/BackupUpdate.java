@@ -83,8 +83,7 @@ public final class BackupUpdate {
 
     /** Adds all that the store holds beyond the folder's logs, unless a recovery has given it up (P1). It too is run again after a crash. */
     public void addWhatFollows(JournalRecord.RecoveryStatus status) throws IOException {
-        Inventory inventory = bucket.inventory().with(Inventory.of(store.localLog()));
-        RecoveryBases enacted = inventory.enacted();
+        RecoveryBases enacted = bucket.recovery().orElse(RecoveryBases.NONE);
         if (enacted.number() > status.enacted().number()) {
             journal.appendAndSync(List.of(
                     new JournalRecord.Amnesia(true),
@@ -95,10 +94,8 @@ public final class BackupUpdate {
         if (ordersGovernance) {
             extendGovernance();
         }
-        for (int partition : inventory.partitions()) {
-            if (partition != Catalog.GOVERNANCE_PARTITION) {
-                extend(partition);
-            }
+        for (int partition : bucket.partitions()) {
+            extend(partition);
         }
     }
 
@@ -125,6 +122,10 @@ public final class BackupUpdate {
             notes.accept("Cold history has partition ID " + partition + " up to height " + last.lastHeight()
                     + ", but only retired keys vouch for that, so it cannot be used.");
             return;
+        }
+        if (last != null && last.recovery() > store.localLog().enactedRecovery().number()) {
+            notes.accept("Cold history has partition ID " + partition + " from after recovery " + last.recovery()
+                    + ", but does not say what that gave up. If `sign` says that this member holds such batches, see docs/guides/recovery.md.");
         }
         appendSegments(partition, names);
         for (String name : bucket.startsAfter(partition, StartName.ofOwn(store, partition))) {

@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +27,8 @@ import org.tallystick.storage.Store;
  */
 public final class ColdHistory implements AutoCloseable {
 
-    /** The inventory, the lanes, the audit and the scrub. */
-    public static final int CHORES = MoverLane.LANES + 3;
+    /** The decisions, the lanes, as many surveys, the audit and the scrub. */
+    public static final int CHORES = 2 * MoverLane.LANES + 3;
 
     static final long LONGEST_REST_MILLIS = 1000;
 
@@ -46,7 +47,7 @@ public final class ColdHistory implements AutoCloseable {
     }
 
     private final ColdParts parts;
-    private final InventoryKeeper inventory;
+    private final DecisionKeeper decisions;
     private final Map<Integer, Mover> movers = new ConcurrentHashMap<>();
 
     /** @param warnings takes what an operator should know. During an outage there are many */
@@ -55,7 +56,7 @@ public final class ColdHistory implements AutoCloseable {
         var bucket = new NodeBucket(cold, seat, counters);
         var log = new ColdLog(bucket, store, cold.settings());
         parts = new ColdParts(store, bucket, log, new SegmentCutter(store, cold.settings()), new StartKeeper(store, bucket), new RoomReserve(bucket), cold.settings(), counters);
-        inventory = new InventoryKeeper(parts, seat.ordersGovernance());
+        decisions = new DecisionKeeper(parts, seat.ordersGovernance());
         store.localLog().readOnFrom(log);
     }
 
@@ -115,7 +116,7 @@ public final class ColdHistory implements AutoCloseable {
         var audit = new ColdAudit(parts, partition -> moverOf(partition).uploader());
         var scrub = new ColdScrub(parts, audit);
         var attempts = new ArrayList<Attempt>();
-        attempts.add((nowMillis, _) -> inventory.step(nowMillis));
+        attempts.add((nowMillis, _) -> decisions.step(nowMillis));
         IntStream.range(0, MoverLane.LANES)
                 .forEach(lane -> attempts.add(new MoverLane(lane, parts, this::moverOf)::step));
         attempts.add((_, _) -> isCatchingUp.getAsBoolean() ? LONGEST_REST_MILLIS : audit.step());
@@ -130,6 +131,14 @@ public final class ColdHistory implements AutoCloseable {
                     : 1000 * bytes.getAsLong() / scrubBytesPerSecond.getAsLong();
         });
         return attempts.stream().map(ColdHistory::restingAfterFailures).toList();
+    }
+
+    /** Like {@link #chores}, but they take no first rest, since the node is not ready until they are through. */
+    public List<Chore> surveys(BooleanSupplier isCatchingUp) {
+        var survey = new ColdSurvey(parts);
+        return Collections.nCopies(
+                MoverLane.LANES,
+                restingAfterFailures((_, _) -> !isCatchingUp.getAsBoolean() && survey.step() ? 0 : LONGEST_REST_MILLIS));
     }
 
     private static Chore restingAfterFailures(Attempt attempt) {

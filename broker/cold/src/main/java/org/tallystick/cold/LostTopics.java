@@ -24,7 +24,7 @@ final class LostTopics {
     void expire() throws IOException {
         long statedAt = local.recoveryStatedAt();
         if (statedAt > 0 && isLongAgo(statedAt)) {
-            for (int partition : parts.bucket().inventory().partitions()) {
+            for (int partition : parts.bucket().partitions()) {
                 if (local.isLost(partition) && parts.store().height(partition) == 0) {
                     delete(partition);
                 }

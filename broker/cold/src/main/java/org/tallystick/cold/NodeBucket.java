@@ -1,5 +1,8 @@
 package org.tallystick.cold;
 
+import org.tallystick.ledger.governance.RecoveryBases;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +34,7 @@ final class NodeBucket {
     /** A segment that replaces a bad one ends less than a range beyond it, and so lies among the next so many names. */
     static final int MAX_CANDIDATES = Limits.MAX_RANGE_BATCHES + 16;
 
+    private static final int MAX_FOLDERS = 10 * Catalog.MAX_HOSTED_PER_GROUP;
     private static final int FAILURES_OF_A_DAMAGED_OBJECT = 4;
     private static final int MAX_POINT_BYTES = 2 * Limits.MAX_FRAME_BYTES;
     private static final ScopedValue<Boolean> MUST_NOT_WAIT = ScopedValue.newInstance();
@@ -189,13 +193,25 @@ final class NodeBucket {
         delete(reserveKey());
     }
 
-    void putInventory(Inventory inventory) throws IOException {
-        store(inventoryKey(), seal.close(inventoryKey(), inventory.encode()));
+    /** Those of which it holds a segment or a trim point, and perhaps others, in their order. */
+    SortedSet<Integer> partitions() throws IOException {
+        var partitions = new TreeSet<Integer>();
+        for (String folder : List.of(prefix, prefix + "starts/")) {
+            request(() -> objects.folders(folder, MAX_FOLDERS)).stream()
+                    .filter(name -> name.matches("[0-7][0-9a-f]{7}"))
+                    .forEach(name -> partitions.add(HexFormat.fromHexDigits(name)));
+        }
+        partitions.remove(Catalog.GOVERNANCE_PARTITION);
+        return partitions;
     }
 
-    Inventory inventory() throws IOException {
-        return sealed(Catalog.GOVERNANCE_PARTITION, "the inventory", inventoryKey(), Inventory::read)
-                .orElse(Inventory.EMPTY);
+    void putRecovery(RecoveryBases enacted) throws IOException {
+        store(recoveryKey(), seal.close(recoveryKey(), enacted.encode()));
+    }
+
+    /** The last that the node knew, which tells the segments of a branch that was given up from the others. */
+    Optional<RecoveryBases> recovery() throws IOException {
+        return sealed(Catalog.GOVERNANCE_PARTITION, "the last recovery", recoveryKey(), RecoveryBases::read);
     }
 
     void putGovernance(CertifiedRange range) throws IOException {
@@ -360,8 +376,8 @@ final class NodeBucket {
         return prefix + "seals/";
     }
 
-    private String inventoryKey() {
-        return prefix + "inventory";
+    private String recoveryKey() {
+        return prefix + "recovery";
     }
 
     private String reserveKey() {

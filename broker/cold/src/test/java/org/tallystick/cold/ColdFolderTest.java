@@ -180,7 +180,7 @@ class ColdFolderTest extends ColdHistoryContract {
 
         assertThat(objects.keys)
                 .satisfiesExactly(
-                        key -> assertThat(key).endsWith("/inventory"),
+                        key -> assertThat(key).endsWith("/recovery"),
                         key -> assertThat(key).endsWith("/reserve"),
                         key -> assertThat(key).contains("/seals/"),
                         key -> assertThat(key).endsWith(StartName.ofOwn(node.store, PARTITION)));
@@ -316,6 +316,43 @@ class ColdFolderTest extends ColdHistoryContract {
         recoverFrom(List.of());
 
         assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
+    }
+
+    @Test
+    void aRecoveryFindsAPartitionByItsSegmentsAlone() throws IOException {
+        grow(2, Retention.DEFAULT);
+        node.pass(DAY_MILLIS);
+        for (String key : List.copyOf(objects.keys)) {
+            if (FaultyObjects.nameOf(key).isEmpty()) {
+                objects.delete(key);
+            }
+        }
+
+        recoverFrom(List.of());
+
+        assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeDoesNotPassForWholeUntilItsStoreHasShownWhatLeftTheDisk(boolean isEmptied) throws IOException {
+        grow(4, Retention.DEFAULT);
+        goCold();
+        for (String key : isEmptied ? List.copyOf(objects.keys) : List.<String>of()) {
+            objects.delete(key);
+        }
+        restartOn("data", ColdNode.SEAL);
+        Runnable survey = () -> node.cold().surveys(() -> false).forEach(chore -> chore.step(0, 0));
+
+        objects.isDown = true;
+        node.store.findHoles(1000);
+        survey.run();
+        assertThat(node.store.findHoles(1000)).isFalse();
+
+        objects.isDown = false;
+        survey.run();
+        assertThat(node.store.findHoles(1000)).isTrue();
+        assertThat(node.store.damage().isEmpty()).isEqualTo(!isEmptied);
     }
 
     @Test

@@ -191,6 +191,9 @@ abstract class ColdHistoryContract {
         assertThat(objects.get("a/b", 5, 10).orElseThrow()).isEmpty();
         assertThat(objects.get("a/c", 0, 10)).isEmpty();
         assertThat(objects.list("b/", "b/", 10)).isEmpty();
+
+        objects.put("a/d/e", new byte[1]);
+        assertThat(objects.folders("a/", 10)).containsExactly("d");
     }
 
     /** Each stretch is two full segments or so, and a checkpoint. */

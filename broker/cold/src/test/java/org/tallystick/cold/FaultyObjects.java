@@ -74,6 +74,11 @@ final class FaultyObjects implements ObjectStore {
     }
 
     @Override
+    public List<String> folders(String folder, int limit) throws IOException {
+        return reached().folders(folder, limit);
+    }
+
+    @Override
     public void delete(String key) throws IOException {
         reached().delete(key);
         keys.remove(key);

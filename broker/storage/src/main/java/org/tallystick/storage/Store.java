@@ -242,6 +242,11 @@ public final class Store implements Journal, History, AutoCloseable {
         return holeSurvey.step(lookUps);
     }
 
+    /** For cold history. */
+    public HoleSurvey holeSurvey() {
+        return holeSurvey;
+    }
+
     /** The heights after which to ask peers for a good copy. An item goes when it is repaired or trimmed. */
     public List<Height> damage() {
         return historyRepair.damage();

@@ -148,7 +148,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         publishUntilTrimmedTo(head);
 
         sent.subList(backedUp, sent.size()).clear();
-        recover(List.of(late), all, _ -> all.forEach(this::loseSegmentsAndInventory));
+        recover(List.of(late), all, _ -> all.forEach(this::loseAllButTrimPoints));
 
         assertThat(readOnlyAt(CUSTOMS).texts()).containsExactly(sent.getLast());
     }
@@ -266,7 +266,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(bucket.segments()).noneMatch(name -> name.partition() == lost.partitionId(0)).anyMatch(name -> name.partition() == partition);
     }
 
-    private void loseSegmentsAndInventory(SimulatedMachine machine) {
+    private void loseAllButTrimPoints(SimulatedMachine machine) {
         SimulatedBucket bucket = Objects.requireNonNull(machine.storage().bucket());
         bucket.lose(key -> !key.contains("/starts/") && !key.contains("/seals/"));
     }

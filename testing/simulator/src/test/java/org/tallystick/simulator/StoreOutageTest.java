@@ -6,6 +6,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.cold.ColdSettings;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;

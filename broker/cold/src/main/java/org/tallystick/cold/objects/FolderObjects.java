@@ -77,6 +77,15 @@ public final class FolderObjects implements ObjectStore {
     }
 
     @Override
+    public List<String> folders(String folder, int limit) throws IOException {
+        try (Stream<Path> files = Files.list(pathOf(folder))) {
+            return files.filter(Files::isDirectory).map(file -> String.valueOf(file.getFileName())).limit(limit).toList();
+        } catch (NoSuchFileException none) {
+            return List.of();
+        }
+    }
+
+    @Override
     public void delete(String key) throws IOException {
         Files.deleteIfExists(pathOf(key));
     }

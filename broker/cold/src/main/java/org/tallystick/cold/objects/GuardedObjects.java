@@ -64,6 +64,11 @@ public final class GuardedObjects implements ObjectStore {
     }
 
     @Override
+    public List<String> folders(String folder, int limit) throws IOException {
+        return call(() -> List.copyOf(store.folders(folder, limit)));
+    }
+
+    @Override
     public void delete(String key) throws IOException {
         var _ = call(() -> {
             store.delete(key);

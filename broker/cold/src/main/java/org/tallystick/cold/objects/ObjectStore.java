@@ -15,6 +15,9 @@ public interface ObjectStore extends AutoCloseable {
     /** Up to {@code limit} keys directly in a folder, such as {@code a/b/}, that sort after {@code after}, in their order. */
     List<String> list(String folder, String after, int limit) throws IOException;
 
+    /** The names of up to {@code limit} folders directly in a folder, without a slash. Some may be empty. */
+    List<String> folders(String folder, int limit) throws IOException;
+
     /** It need not exist. */
     void delete(String key) throws IOException;
 

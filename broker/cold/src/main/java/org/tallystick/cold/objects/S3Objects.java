@@ -1,5 +1,7 @@
 package org.tallystick.cold.objects;
 
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import java.util.function.Function;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +33,7 @@ public final class S3Objects implements ObjectStore {
     private static final Duration CONNECTING = Duration.ofSeconds(5);
     private static final Duration SILENCE = Duration.ofSeconds(15);
 
+    private static final int KEYS_PER_PAGE = 1000;
     private static final int PARTIAL_CONTENT = 206;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -131,13 +134,24 @@ public final class S3Objects implements ObjectStore {
 
     @Override
     public List<String> list(String folder, String after, int limit) throws IOException {
+        return list(folder, after, limit, page -> page.contents().stream().map(S3Object::key));
+    }
+
+    @Override
+    public List<String> folders(String folder, int limit) throws IOException {
+        return list(folder, folder, limit, page -> page.commonPrefixes().stream()
+                .map(CommonPrefix::prefix)
+                .map(prefix -> prefix.substring(folder.length(), prefix.length() - 1)));
+    }
+
+    private List<String> list(String folder, String after, int limit, Function<ListObjectsV2Response, Stream<String>> entries) throws IOException {
         var keys = new ArrayList<String>();
         var request = ListObjectsV2Request.builder()
                 .bucket(settings.bucket)
                 .prefix(folder)
                 .delimiter("/")
                 .startAfter(after)
-                .maxKeys(limit);
+                .maxKeys(Math.min(limit, KEYS_PER_PAGE));
         // A page may be shorter than was asked for, even if more follow.
         for (boolean hasMore = true; hasMore && keys.size() < limit; ) {
             ListObjectsV2Response page = call(() -> client.listObjectsV2(request.build()));
@@ -145,10 +159,7 @@ public final class S3Objects implements ObjectStore {
             if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
                 throw new IOException("The " + settings + " has answered with something other than a listing");
             }
-            page.contents().stream()
-                    .limit(limit - keys.size())
-                    .map(S3Object::key)
-                    .forEach(keys::add);
+            entries.apply(page).limit(limit - keys.size())                    .forEach(keys::add);
             hasMore = page.isTruncated();
             request.continuationToken(page.nextContinuationToken());
         }

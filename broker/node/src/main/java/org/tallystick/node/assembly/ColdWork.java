@@ -38,6 +38,7 @@ public record ColdWork(ColdHistory history, Worker reads, Worker upkeep) {
                 .register(meters);
         history.chores(() -> platform.scrubRate().bytesPerSecond() / SCRUB_SLOWDOWN, isCatchingUp)
                 .forEach(chore -> runAfter(history.firstRestMillis(), chore, platform));
+        history.surveys(isCatchingUp).forEach(survey -> runAfter(0, survey, platform));
     }
 
     private void runAfter(long restMillis, ColdHistory.Chore chore, Platform platform) {

@@ -213,7 +213,7 @@ public final class HealthSampler {
             return Optional.of("Its disk is nearly full.");
         }
         if (isRaised("scrub.seeking-holes")) {
-            return Optional.of("It is checking that it has all its history.");
+            return Optional.of("It is checking that it has all its history. With cold history, that needs its store.");
         }
         if (isRaised("scrub.damage-waiting")) {
             return Optional.of("It lacks part of its history, and is fetching that from the other members.");

@@ -1,5 +1,9 @@
 package org.tallystick.storage.history;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -8,7 +12,8 @@ import org.tallystick.storage.archive.Block;
 
 /**
  * Goes once through the index, and lists the heights as damage that are not on the disk and have no cold history to be in. The scrub
- * would find them too, but only after hours in which the node would pass for whole. One thread at a time uses it.
+ * would find them too, but only after hours in which the node would pass for whole. One thread at a time takes its steps.
+ * What should be in cold history is left to other threads, which may wait for that.
  */
 public final class HoleSurvey {
     private final BlockLocator blocks;
@@ -16,7 +21,16 @@ public final class HoleSurvey {
     /** Each partition with its head at the start. What has been logged since has had no way to leave the disk. */
     private final Queue<Height> left = new ArrayDeque<>();
 
+    /** The last height of each stretch that cold history should hold. The count includes those that are being sought. */
+    private final Queue<Height> cold = new ConcurrentLinkedQueue<>();
+
+    private final AtomicInteger unsought = new AtomicInteger();
     private long reached;
+
+    /** Lists the height as damage if cold history lacks it. */
+    public interface Search {
+        void seek(int partition, long height) throws IOException;
+    }
 
     public HoleSurvey(BlockLocator blocks) {
         this.blocks = blocks;
@@ -32,14 +46,46 @@ public final class HoleSurvey {
             int partition = left.element().partition();
             long start = blocks.storeState.startHeight(partition);
             reached = Math.max(reached, start);
-            if (reached >= left.element().height() || blocks.coldFor(partition) != null) {
+            if (reached >= left.element().height()) {
                 left.remove();
                 reached = 0;
+            } else if (blocks.coldFor(partition) != null) {
+                reached = endOfBlockOrColdStretch(partition, reached + 1);
             } else {
                 reached = endOfBlockOrHole(partition, reached + 1, reached > start);
             }
         }
-        return left.isEmpty();
+        return left.isEmpty() && unsought.get() == 0;
+    }
+
+    /** Returns false if nothing waits. What could not be sought waits again. Any thread may call this. */
+    public boolean seekNextInCold(Search search) throws IOException {
+        Height next = cold.poll();
+        if (next != null) {
+            try {
+                search.seek(next.partition(), next.height());
+            } catch (IOException e) {
+                cold.add(next);
+                throw e;
+            }
+            unsought.decrementAndGet();
+        }
+        return next != null;
+    }
+
+    private long endOfBlockOrColdStretch(int partition, long height) {
+        try {
+            List<Block> onDisk = blocks.holding(partition, height, 1);
+            if (!onDisk.isEmpty()) {
+                return onDisk.getFirst().lastHeight();
+            }
+        } catch (IOException e) {
+            // Seeking it reports that, unless cold history has it.
+        }
+        long end = Math.max(height, blocks.nextOnDisk(partition, height) - 1);
+        unsought.incrementAndGet();
+        cold.add(new Height(partition, end));
+        return end;
     }
 
     private long endOfBlockOrHole(int partition, long height, boolean followsABlock) {

@@ -147,6 +147,17 @@ public final class SimulatedBucket implements ObjectStore {
     }
 
     @Override
+    public List<String> folders(String folder, int limit) throws IOException {
+        return list(folder, folder, Integer.MAX_VALUE).stream()
+                .map(key -> key.substring(folder.length()))
+                .filter(rest -> rest.contains("/"))
+                .map(rest -> rest.substring(0, rest.indexOf('/')))
+                .distinct()
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
     public void delete(String key) throws IOException {
         refuseIf(state == State.DOWN);
         drop(key);

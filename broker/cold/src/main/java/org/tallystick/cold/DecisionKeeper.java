@@ -1,23 +1,23 @@
 package org.tallystick.cold;
 
+import org.tallystick.ledger.governance.RecoveryBases;
 import java.io.IOException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.storage.history.LocalLog;
 
 /**
- * Stores what a recovery needs beside the segments, as soon as it changes: the {@link Inventory}, and in group 0 the governance log,
+ * Stores what a recovery needs beside the segments, as soon as it changes: the last recovery, and in group 0 the governance log,
  * without which the segments would be of no topic (P1). See {@link BackupUpdate}. One thread at a time uses it.
  */
-final class InventoryKeeper {
+final class DecisionKeeper {
     private final ColdParts parts;
     private final GovernanceCopy governance;
     private final boolean ordersGovernance;
-    private int keptPartitions;
     private int keptRecovery;
     private long keptGovernance;
     private long readAgainAtMillis;
 
-    InventoryKeeper(ColdParts parts, boolean ordersGovernance) {
+    DecisionKeeper(ColdParts parts, boolean ordersGovernance) {
         this.parts = parts;
         this.ordersGovernance = ordersGovernance;
         governance = new GovernanceCopy(parts.store(), parts.bucket());
@@ -28,22 +28,19 @@ final class InventoryKeeper {
         if (nowMillis >= readAgainAtMillis) {
             // The store may have lost them.
             readAgainAtMillis = nowMillis + parts.settings().auditMillis();
-            keptPartitions = 0;
+            keptRecovery = -1;
             keptGovernance = 0;
         }
-        LocalLog local = parts.store().localLog();
-        if (local.partitionCount() != keptPartitions || local.enactedRecovery().number() != keptRecovery) {
-            Inventory own = Inventory.of(local);
-            Inventory stored = parts.bucket().inventory();
-            Inventory both = stored.with(own);
-            if (!both.equals(stored)) {
-                parts.bucket().putInventory(both);
-                if (!parts.bucket().inventory().equals(both)) {
+        RecoveryBases own = parts.store().localLog().enactedRecovery();
+        if (own.number() != keptRecovery) {
+            // A node that is being rebuilt knows less than its store does.
+            if (parts.bucket().recovery().filter(stored -> stored.number() > own.number() || stored.equals(own)).isEmpty()) {
+                parts.bucket().putRecovery(own);
+                if (parts.bucket().recovery().filter(own::equals).isEmpty()) {
                     throw parts.bucket().notGivenBack();
                 }
             }
-            keptPartitions = own.partitions().size();
-            keptRecovery = own.enacted().number();
+            keptRecovery = own.number();
         }
         if (ordersGovernance) {
             try {
