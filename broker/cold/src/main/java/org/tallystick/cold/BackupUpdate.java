@@ -124,8 +124,9 @@ public final class BackupUpdate {
             return;
         }
         if (last != null && last.recovery() > store.localLog().enactedRecovery().number()) {
-            notes.accept("Cold history has partition ID " + partition + " from after recovery " + last.recovery()
-                    + ", but does not say what that gave up. If `sign` says that this member holds such batches, see docs/guides/recovery.md.");
+            notes.accept(
+                    "Cold history has partition ID " + partition + " from after recovery " + last.recovery()
+                            + ", but does not say what that gave up. If `sign` says that this member holds such batches, see docs/guides/recovery.md.");
         }
         appendSegments(partition, names);
         for (String name : bucket.startsAfter(partition, StartName.ofOwn(store, partition))) {

@@ -1,8 +1,8 @@
 package org.tallystick.cold;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,7 +55,15 @@ public final class ColdHistory implements AutoCloseable {
         var counters = new ColdCounters(warnings);
         var bucket = new NodeBucket(cold, seat, counters);
         var log = new ColdLog(bucket, store, cold.settings());
-        parts = new ColdParts(store, bucket, log, new SegmentCutter(store, cold.settings()), new StartKeeper(store, bucket), new RoomReserve(bucket), cold.settings(), counters);
+        parts = new ColdParts(
+                store,
+                bucket,
+                log,
+                new SegmentCutter(store, cold.settings()),
+                new StartKeeper(store, bucket),
+                new RoomReserve(bucket),
+                cold.settings(),
+                counters);
         decisions = new DecisionKeeper(parts, seat.ordersGovernance());
         store.localLog().readOnFrom(log);
     }
@@ -138,7 +146,8 @@ public final class ColdHistory implements AutoCloseable {
         var survey = new ColdSurvey(parts);
         return Collections.nCopies(
                 MoverLane.LANES,
-                restingAfterFailures((_, _) -> !isCatchingUp.getAsBoolean() && survey.step() ? 0 : LONGEST_REST_MILLIS));
+                restingAfterFailures(
+                        (_, _) -> !isCatchingUp.getAsBoolean() && survey.step() ? 0 : LONGEST_REST_MILLIS));
     }
 
     private static Chore restingAfterFailures(Attempt attempt) {

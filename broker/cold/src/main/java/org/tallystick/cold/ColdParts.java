@@ -1,9 +1,9 @@
 package org.tallystick.cold;
 
-import org.tallystick.cold.segment.SegmentName;
-import org.tallystick.cold.segment.SegmentDraft;
 import java.io.IOException;
 import java.util.List;
+import org.tallystick.cold.segment.SegmentDraft;
+import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.storage.Store;

@@ -1,9 +1,8 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.governance.RecoveryBases;
 import java.io.IOException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.storage.history.LocalLog;
+import org.tallystick.ledger.governance.RecoveryBases;
 
 /**
  * Stores what a recovery needs beside the segments, as soon as it changes: the last recovery, and in group 0 the governance log,
@@ -34,7 +33,10 @@ final class DecisionKeeper {
         RecoveryBases own = parts.store().localLog().enactedRecovery();
         if (own.number() != keptRecovery) {
             // A node that is being rebuilt knows less than its store does.
-            if (parts.bucket().recovery().filter(stored -> stored.number() > own.number() || stored.equals(own)).isEmpty()) {
+            if (parts.bucket()
+                    .recovery()
+                    .filter(stored -> stored.number() > own.number() || stored.equals(own))
+                    .isEmpty()) {
                 parts.bucket().putRecovery(own);
                 if (parts.bucket().recovery().filter(own::equals).isEmpty()) {
                     throw parts.bucket().notGivenBack();

@@ -1,10 +1,10 @@
 package org.tallystick.cold;
 
-import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.ledger.governance.Catalog;
 import java.io.IOException;
 import java.util.List;
 import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.storage.history.LocalLog;
 

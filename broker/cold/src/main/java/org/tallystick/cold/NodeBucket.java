@@ -1,8 +1,5 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.governance.RecoveryBases;
-import java.util.TreeSet;
-import java.util.SortedSet;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +8,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
@@ -23,6 +22,7 @@ import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Seat;
@@ -176,7 +176,9 @@ final class NodeBucket {
 
     boolean hasReserveOf(int bytes) throws IOException {
         try {
-            return get(reserveKey(), bytes - 1, 1).filter(last -> last.length == 1).isPresent();
+            return get(reserveKey(), bytes - 1, 1)
+                    .filter(last -> last.length == 1)
+                    .isPresent();
         } catch (MalformedException damaged) {
             return false;
         }

@@ -1,7 +1,5 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.consensus.durable.DamagedHistoryException;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -10,7 +8,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.segment.SegmentDraft;
 import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.history.LocalLog;
 import org.tallystick.storage.state.LogSize;
 
@@ -180,8 +180,7 @@ final class SegmentUploader {
         }
         goOnAfter(reached);
         long end = SegmentCutter.endOfGap(names, first);
-        if (names.size() < NodeBucket.MAX_CANDIDATES
-                && !mayContinueLog(names, reached)) {
+        if (names.size() < NodeBucket.MAX_CANDIDATES && !mayContinueLog(names, reached)) {
             isAtTheEnd = true;
         } else if (reached < first && end <= size.height()) {
             upload(parts.cutter().cut(partition, first, end));

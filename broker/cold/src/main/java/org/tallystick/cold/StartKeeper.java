@@ -56,7 +56,9 @@ final class StartKeeper {
     /** The store may have lost it. And it holds batches and names publishers, so it follows the trim point even when no segment is left. */
     void renew(int partition, boolean hasSegments) throws IOException {
         if (store.startHeight(partition) > 0
-                && (hasSegments || !namesBefore(partition, StartName.ofOwn(store, partition)).isEmpty())) {
+                && (hasSegments
+                        || !namesBefore(partition, StartName.ofOwn(store, partition))
+                                .isEmpty())) {
             var _ = keep(partition);
         }
     }

@@ -1,10 +1,10 @@
 package org.tallystick.cold;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;

@@ -264,7 +264,8 @@ final class LogReader {
         }
         long height = latest.batch().header().height();
         // After a jump it can be a peer's, from beyond this log's end.
-        if (height > history.height(partition) || history.heightOfLatest(partition, publisher).orElse(0L) > height) {
+        if (height > history.height(partition)
+                || history.heightOfLatest(partition, publisher).orElse(0L) > height) {
             return null;
         }
         return history.sequencesBefore(partition, height)

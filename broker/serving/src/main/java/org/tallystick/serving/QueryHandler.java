@@ -62,9 +62,14 @@ final class QueryHandler {
         // the right to read.
         boolean isNamed = query.publisher().isNamed();
         answerFromLog(
-                id, partition, () -> isOwn(query.publisher()) && session.mayPublish(partition), isNamed, (log, reach) -> {
+                id,
+                partition,
+                () -> isOwn(query.publisher()) && session.mayPublish(partition),
+                isNamed,
+                (log, reach) -> {
                     if (isNamed) {
-                        return new ToClient.FinalSequence(id, partition, log.unchangedRow(partition, query.publisher()), reach.possiblyStale());
+                        return new ToClient.FinalSequence(
+                                id, partition, log.unchangedRow(partition, query.publisher()), reach.possiblyStale());
                     }
                     boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());
                     return new ToClient.FinalSequence(

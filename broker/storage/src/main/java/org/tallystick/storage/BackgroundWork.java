@@ -132,7 +132,8 @@ final class BackgroundWork {
 
     private boolean hasRoomForAPass() {
         long realBytes = Math.min(archiving.behind(), journalBytes.get() - headStartLeftBytes);
-        return writeFailure.guard(disk::freeBytes) >= realBytes + storeState.passExtraBytes() + options.archivePassBytes() / PARTS_FOR_VOTES;
+        return writeFailure.guard(disk::freeBytes)
+                >= realBytes + storeState.passExtraBytes() + options.archivePassBytes() / PARTS_FOR_VOTES;
     }
 
     /** On the appending thread. */

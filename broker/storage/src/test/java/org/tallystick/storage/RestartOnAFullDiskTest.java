@@ -1,14 +1,5 @@
 package org.tallystick.storage;
 
-import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.storage.archive.KeepPolicy;
-import org.tallystick.consensus.env.DiskSpace;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.consensus.durable.SequenceState;
-import org.tallystick.ledger.log.Slice;
-import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.ledger.log.Limits;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,8 +7,17 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.storage.archive.KeepPolicy;
 import org.tallystick.storage.device.Disk;
 
 class RestartOnAFullDiskTest {
@@ -56,7 +56,8 @@ class RestartOnAFullDiskTest {
         var source = new BatchSource();
         ChainHead head = ChainHead.genesis(SampleRecords.ROSTER.exchange(), 7);
         for (int publisher = 0; publisher < 4; publisher++) {
-            Slice slice = SampleRecords.slice(7, publisher, SequenceState.NEW, List.of(new byte[150_000]), testStore.random);
+            Slice slice =
+                    SampleRecords.slice(7, publisher, SequenceState.NEW, List.of(new byte[150_000]), testStore.random);
             Batch batch = Batch.after(head, 0, 0, 0, 0, List.of(slice));
             head = batch.head();
             crashed.appendAndSync(source.certified(List.of(batch)));
@@ -65,7 +66,12 @@ class RestartOnAFullDiskTest {
 
         try (Store store = Store.open(
                 ReserveAndSmallMessagesTest.limited(testStore.disk, capacityBytes),
-                testStore.index, SampleRecords.SEAT, testStore.options, Runnable::run, testStore.random, _ -> {})) {
+                testStore.index,
+                SampleRecords.SEAT,
+                testStore.options,
+                Runnable::run,
+                testStore.random,
+                _ -> {})) {
             assertThat(store.diskSpace(1000)).isEqualTo(DiskSpace.EXHAUSTED);
             store.appendAndSync(List.of(new JournalRecord.Amnesia(false)));
             assertThat(store.isFull()).isFalse();

@@ -1,6 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.client.model.PublisherOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
@@ -252,18 +252,25 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         Topic lost = topicOf("lost", 1);
         desk.publish(lost, 0, "lost", 20_000);
         exchange.runFor(10 * SECOND);
-        SimulatedBucket bucket = Objects.requireNonNull(member(CUSTOMS).storage().bucket());
-        reporting = RecoveryAttempt::reportAsItIs;
-        recoverFromBackups(7);
+        SimulatedBucket bucket =
+                Objects.requireNonNull(member(CUSTOMS).storage().bucket());
+        recover(
+                all,
+                all,
+                _ -> all.forEach(machine ->
+                        Objects.requireNonNull(machine.storage().bucket()).lose(key -> key.contains("/governance/"))));
         publishAndCool(RETAINED_MESSAGES);
         assertThat(bucket.segments()).anyMatch(name -> name.partition() == lost.partitionId(0));
 
         all.forEach(machine -> machine.clock().setDateError(Retention.DEFAULT.millis()));
-        var writer = new TestPublisher(exchange, exchange.newApp(CUSTOMS, "late"), PublisherOptions.DEFAULT.withInstance(1));
+        var writer =
+                new TestPublisher(exchange, exchange.newApp(CUSTOMS, "late"), PublisherOptions.DEFAULT.withInstance(1));
         writer.send(topic, 0, "a month later").await();
         exchange.runFor(2 * CHECKPOINT_MICROS);
 
-        assertThat(bucket.segments()).noneMatch(name -> name.partition() == lost.partitionId(0)).anyMatch(name -> name.partition() == partition);
+        assertThat(bucket.segments())
+                .noneMatch(name -> name.partition() == lost.partitionId(0))
+                .anyMatch(name -> name.partition() == partition);
     }
 
     private void loseAllButTrimPoints(SimulatedMachine machine) {

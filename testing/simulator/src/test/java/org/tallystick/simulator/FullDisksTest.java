@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.env.DiskSpace;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.SetRetention;
@@ -58,7 +57,6 @@ class FullDisksTest extends SevenMemberStory {
     }
 
     @Test
-    @KnownBug("NEW-DISKS-41")
     void orOnceMostOfItHas() {
         publishUntilItHasRoom(leaveBehind(fillOneDisk()), 20);
     }

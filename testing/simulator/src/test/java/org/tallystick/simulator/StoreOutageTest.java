@@ -1,30 +1,21 @@
 package org.tallystick.simulator;
 
-import org.tallystick.simulator.machine.SimulatedBucket;
-import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.governance.Topic;
-import org.tallystick.cold.ColdSettings;
-import java.util.Objects;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.tallystick.client.engine.ClientEngine;
+import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.consensus.message.NewViews;
-import org.tallystick.ledger.proof.Phase;
+import org.tallystick.cold.ColdSettings;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.machine.SimulatedBucket;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.SimulatedMembers;
 
@@ -41,19 +32,24 @@ class StoreOutageTest extends SevenMemberStory {
 
     @Test
     void aLastWriteThatHasLeftTheDisksIsStillRead() {
-        new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withInstance(INSTANCE)).send(positions, 0, "saved").await();
+        new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withInstance(INSTANCE))
+                .send(positions, 0, "saved")
+                .await();
         for (int i = 0; i < 100; i++) {
             desk.publish(positions, 0, "other " + i, 8000);
             exchange.runFor(SECOND);
         }
-        assertThat(member(CUSTOMS).store().localLog().nextOnDisk(positions.partitionId(0), 0)).isGreaterThan(1);
+        assertThat(member(CUSTOMS).store().localLog().nextOnDisk(positions.partitionId(0), 0))
+                .isGreaterThan(1);
         members(WEST_BANK, INSURER).forEach(SimulatedMachine::kill);
         Objects.requireNonNull(member(CUSTOMS).storage().bucket()).setState(SimulatedBucket.State.DOWN);
 
         var answers = new ArrayList<Optional<Receipt>>();
         var process = new AppProcess(exchange.context(), teller, ClientOptions.DEFAULT);
         process.use(client -> process.whenDone(
-                client.queries().lastOf(new TopicPartition(positions.name(), 0), INSTANCE), answers::add, process::onUnexpected));
+                client.queries().lastOf(new TopicPartition(positions.name(), 0), INSTANCE),
+                answers::add,
+                process::onUnexpected));
         exchange.runUntil(() -> !answers.isEmpty());
 
         assertThat(answers.getFirst().map(Receipt::offset)).contains(0L);

@@ -79,7 +79,10 @@ public final class FolderObjects implements ObjectStore {
     @Override
     public List<String> folders(String folder, int limit) throws IOException {
         try (Stream<Path> files = Files.list(pathOf(folder))) {
-            return files.filter(Files::isDirectory).map(file -> String.valueOf(file.getFileName())).limit(limit).toList();
+            return files.filter(Files::isDirectory)
+                    .map(file -> String.valueOf(file.getFileName()))
+                    .limit(limit)
+                    .toList();
         } catch (NoSuchFileException none) {
             return List.of();
         }

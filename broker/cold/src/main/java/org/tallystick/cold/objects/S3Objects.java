@@ -1,7 +1,5 @@
 package org.tallystick.cold.objects;
 
-import software.amazon.awssdk.services.s3.model.CommonPrefix;
-import java.util.function.Function;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -22,6 +21,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -139,12 +139,18 @@ public final class S3Objects implements ObjectStore {
 
     @Override
     public List<String> folders(String folder, int limit) throws IOException {
-        return list(folder, folder, limit, page -> page.commonPrefixes().stream()
-                .map(CommonPrefix::prefix)
-                .map(prefix -> prefix.substring(folder.length(), prefix.length() - 1)));
+        return list(
+                folder,
+                folder,
+                limit,
+                page -> page.commonPrefixes().stream()
+                        .map(CommonPrefix::prefix)
+                        .map(prefix -> prefix.substring(folder.length(), prefix.length() - 1)));
     }
 
-    private List<String> list(String folder, String after, int limit, Function<ListObjectsV2Response, Stream<String>> entries) throws IOException {
+    private List<String> list(
+            String folder, String after, int limit, Function<ListObjectsV2Response, Stream<String>> entries)
+            throws IOException {
         var keys = new ArrayList<String>();
         var request = ListObjectsV2Request.builder()
                 .bucket(settings.bucket)
@@ -159,7 +165,7 @@ public final class S3Objects implements ObjectStore {
             if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
                 throw new IOException("The " + settings + " has answered with something other than a listing");
             }
-            entries.apply(page).limit(limit - keys.size())                    .forEach(keys::add);
+            entries.apply(page).limit(limit - keys.size()).forEach(keys::add);
             hasMore = page.isTruncated();
             request.continuationToken(page.nextContinuationToken());
         }

@@ -154,11 +154,17 @@ public final class NodeAssembly {
         fromParent = platform.newInbox();
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
-        scrubber = new Scrubber(seat, platform, observer, meters, start -> {
-            if (cold != null) {
-                cold.onPeersStart(start, queries);
-            }
-        });
+        scrubber = new Scrubber(
+                seat,
+                platform,
+                observer,
+                meters,
+                start -> {
+                    if (cold != null) {
+                        cold.onPeersStart(start, queries);
+                    }
+                },
+                start -> queries.add(own -> own.onOwnTrimPoint(start)));
         standings = new StandingRelay(seat, settings.keys.signing(), platform, peers, queries, this::report);
         serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());

@@ -38,6 +38,7 @@ public final class Scrubber implements RepairFetcher.Damaged {
     private final Worker worker;
     private final NodeObserver observer;
     private final RepairFetcher repairs;
+    private final RepairFetcher trims;
     private final Counter repaired;
     private final Consumer<LogStart> onPeersStart;
     private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
@@ -50,13 +51,15 @@ public final class Scrubber implements RepairFetcher.Damaged {
             Platform platform,
             NodeObserver observer,
             MeterRegistry meters,
-            Consumer<LogStart> onPeersStart) {
+            Consumer<LogStart> onPeersStart,
+            Consumer<LogStart> trimTo) {
         this.onPeersStart = onPeersStart;
         this.platform = platform;
         this.observer = observer;
         store = platform.store();
         worker = platform.worker(Platform.Job.SCRUBBING);
         repairs = new RepairFetcher(seat, this, platform.peers());
+        trims = new RepairFetcher(seat, new TrimFetcher(store, trimTo), platform.peers());
         repaired = meters.counter("scrub.repaired");
         Gauge.builder("scrub.rounds", () -> progress.rounds()).register(meters);
         Gauge.builder("scrub.partitions-done", () -> progress.partitionsDone()).register(meters);
@@ -83,6 +86,12 @@ public final class Scrubber implements RepairFetcher.Damaged {
                 if (helped > 0) {
                     repaired.increment(helped);
                     observer.onRepaired();
+                    askForRepairs();
+                }
+            });
+        } else if (trims.takesReply(sender)) {
+            worker.execute(() -> {
+                if (trims.apply(reply) > 0) {
                     askForRepairs();
                 }
             });
@@ -135,8 +144,6 @@ public final class Scrubber implements RepairFetcher.Damaged {
             observer.onDamageWaiting(waiting);
         }
         damageWaiting = waiting.size();
-        if (waiting.isEmpty() || store.hasRoomForRepairs()) {
-            repairs.step(platform.nowMicros() * 1000);
-        }
+        (store.hasRoomForRepairs() ? repairs : trims).step(platform.nowMicros() * 1000);
     }
 }

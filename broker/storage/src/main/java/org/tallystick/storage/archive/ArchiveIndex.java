@@ -147,7 +147,8 @@ final class ArchiveIndex {
             if (Arrays.compareUnsigned(key, end) > 0) {
                 return false;
             }
-            BlockEntry block = intact(key, value, BlockEntry::read).filter(isUsable).orElse(null);
+            BlockEntry block =
+                    intact(key, value, BlockEntry::read).filter(isUsable).orElse(null);
             if (block != null) {
                 first[0] = Math.min(
                         first[0], Math.max(height, block.start().parent().height() + 1));

@@ -1,11 +1,11 @@
 package org.tallystick.storage.history;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.List;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.storage.archive.Block;

@@ -1,6 +1,5 @@
 package org.tallystick.storage.history;
 
-import org.tallystick.ledger.governance.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.storage.archive.BlockStart;

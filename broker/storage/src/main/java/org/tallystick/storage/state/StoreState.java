@@ -1,7 +1,5 @@
 package org.tallystick.storage.state;
 
-import java.util.function.Function;
-import org.tallystick.ledger.governance.Catalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -13,12 +11,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
@@ -367,7 +367,11 @@ public final class StoreState implements TrimState {
     public LogSize size(int partition) {
         return locked(() -> {
             LogState log = partitionOf(partition).log;
-            return new LogSize(log.height(), log.summary().totalBytes(), log.summary().epoch(), state.catalog.retentionOf(partition));
+            return new LogSize(
+                    log.height(),
+                    log.summary().totalBytes(),
+                    log.summary().epoch(),
+                    state.catalog.retentionOf(partition));
         });
     }
 

@@ -1,30 +1,15 @@
 package org.tallystick.client.engine.route;
 
-import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
-
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
-import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.time.Scheduler;
-import org.tallystick.client.engine.verify.Inquiry;
-import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.wire.QueryError;
-import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -56,7 +41,10 @@ final class LastSliceQuery {
     void ask() {
         ProvenLastSlice asking = inquiries.get();
         run(asking::question, ProvenLastSlice::accept, () -> {
-            if (!hasQuorum() && asking.isOfANamedId() && hasAnyReplied && heard.cardinality() < route.members.all().size()) {
+            if (!hasQuorum()
+                    && asking.isOfANamedId()
+                    && hasAnyReplied
+                    && heard.cardinality() < route.members.all().size()) {
                 run(asking::questionOfRow, ProvenLastSlice::acceptRow, this::finish);
             } else {
                 finish();
@@ -65,7 +53,12 @@ final class LastSliceQuery {
     }
 
     private void run(LongFunction<ToNode> question, Round round, Runnable then) {
-        QuorumQuery.runUntil(route, question, (member, answer) -> take(round, member, answer), any -> hasQuorum(), any -> then.run());
+        QuorumQuery.runUntil(
+                route,
+                question,
+                (member, answer) -> take(round, member, answer),
+                any -> hasQuorum(),
+                any -> then.run());
     }
 
     private boolean take(Round round, int member, ToClient answer) throws InvalidProofException {
@@ -93,7 +86,9 @@ final class LastSliceQuery {
     }
 
     private int mostNamed() {
-        return counted.values().stream().max(Comparator.comparingInt(this::naming)).orElse(0);
+        return counted.values().stream()
+                .max(Comparator.comparingInt(this::naming))
+                .orElse(0);
     }
 
     private int naming(int recovery) {

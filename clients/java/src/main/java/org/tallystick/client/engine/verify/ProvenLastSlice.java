@@ -1,11 +1,11 @@
 package org.tallystick.client.engine.verify;
 
-import org.tallystick.ledger.log.SequenceEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -76,7 +76,8 @@ public final class ProvenLastSlice implements Inquiry {
      */
     public boolean setAsideWhatIsLost(int named) {
         shown.removeIf(one -> trusted.mayBeLost(one.batch.certificate()));
-        return nextSequence() >= nextOfRows && (trusted.recoveryFor(partition).number() >= named || shown.isEmpty() || recovery() >= named);
+        return nextSequence() >= nextOfRows
+                && (trusted.recoveryFor(partition).number() >= named || shown.isEmpty() || recovery() >= named);
     }
 
     @Override
@@ -131,7 +132,11 @@ public final class ProvenLastSlice implements Inquiry {
         if (!(answer instanceof ToClient.FinalSequence said) || said.proof() == null) {
             return false;
         }
-        long next = said.proof().rows().entryOf(publisher).map(SequenceEntry::nextSequence).orElse(0L);
+        long next = said.proof()
+                .rows()
+                .entryOf(publisher)
+                .map(SequenceEntry::nextSequence)
+                .orElse(0L);
         if (next > nextSequence()) {
             return false;
         }
