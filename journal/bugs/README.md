@@ -256,6 +256,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-5](bug-kc-5.md) | KC-5: the resend of a message that was sealed under a lost key was called a conflict |
 | [bug-hist-203](bug-hist-203.md) | HIST-203: a publisher in a healthy group stayed stuck until group 0 was back |
 | [bug-proof-201](bug-proof-201.md) | PROOF-201: after one member's restart, an exact stretch could not be exported |
+| [bug-kc-11](bug-kc-11.md) | KC-11: a restarted client believed retired keys again |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |

@@ -1,4 +1,5 @@
 package org.tallystick.client;
+import org.tallystick.config.RosterMemory;
 
 import java.util.List;
 import java.util.Set;
@@ -47,15 +48,15 @@ public final class ClientRuntime implements AutoCloseable {
 
     /** Returns at once. Connections are made when there is work. To override addresses, change the profile's roster. */
     public TallyClient connect(ClientProfile profile, ClientOptions options) {
-        return connect(identityOf(profile), homedBy(profile, options));
+        return connect(identityOf(profile), profile.rosterMemory(), homedBy(profile, options), false);
     }
 
     /** @throws ClientException if the credential is not valid under the roster, or is not for these keys */
     public TallyClient connect(Identity identity, ClientOptions options) {
-        return connect(identity, options, false);
+        return connect(identity, RosterMemory.NONE, options, false);
     }
 
-    TallyClient connect(Identity identity, ClientOptions options, boolean ownsRuntime) {
+    TallyClient connect(Identity identity, RosterMemory memory, ClientOptions options, boolean ownsRuntime) {
         if (!identity.credential().app().keys().equals(identity.keys().publicKeys())
                 || !identity.credential().isValidIn(identity.roster())) {
             throw new ClientException(
@@ -70,8 +71,7 @@ public final class ClientRuntime implements AutoCloseable {
                 sockets.equals(loop),
                 (itself, proofs) -> new TlsNetwork(
                         transport,
-                        sockets,
-                        identity,
+                        sockets, identity, memory,
                         (roster, receiver) -> new FrameReader(itself, receiver, helpers, roster, proofs)),
                 identity,
                 options);

@@ -1,4 +1,5 @@
 package org.tallystick.client;
+import org.tallystick.config.RosterMemory;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,9 +75,13 @@ public final class TallyClient implements AutoCloseable {
 
     /** A client with threads of its own. To run many, share a {@link ClientRuntime}. */
     public static TallyClient connect(Identity identity, ClientOptions options) {
+        return connect(identity, RosterMemory.NONE, options);
+    }
+
+    private static TallyClient connect(Identity identity, RosterMemory memory, ClientOptions options) {
         var runtime = ClientRuntime.forOneClient();
         try {
-            return runtime.connect(identity, options, true);
+            return runtime.connect(identity, memory, options, true);
         } catch (RuntimeException e) {
             runtime.close();
             throw e;
@@ -84,7 +89,7 @@ public final class TallyClient implements AutoCloseable {
     }
 
     public static TallyClient connect(ClientProfile profile, ClientOptions options) {
-        return connect(ClientRuntime.identityOf(profile), ClientRuntime.homedBy(profile, options));
+        return connect(ClientRuntime.identityOf(profile), profile.rosterMemory(), ClientRuntime.homedBy(profile, options));
     }
 
     /** @throws ConfigException if the profile or its roster is missing or wrong */

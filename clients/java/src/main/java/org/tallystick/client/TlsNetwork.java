@@ -1,4 +1,6 @@
 package org.tallystick.client;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.config.RosterMemory;
 
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -24,12 +26,12 @@ final class TlsNetwork implements Network {
     TlsNetwork(
             Transport transport,
             Loop loop,
-            Identity identity,
+            Identity identity, RosterMemory memory,
             BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers) {
         this.transport = transport;
         this.loop = loop;
         this.self = LocalIdentity.ofApp(
-                identity.roster(), identity.credential(), identity.keys().signing());
+                new LatestRoster(memory.extend(identity.roster()), memory::store), identity.credential(), identity.keys().signing());
         this.readers = readers;
     }
 

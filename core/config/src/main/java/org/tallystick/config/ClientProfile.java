@@ -16,12 +16,18 @@ import org.tallystick.ledger.roster.Roster;
  * All that an app needs in order to use an exchange.
  *
  * @param home the member whose node it prefers
+ * @param rosterMemory the changes of that roster which the app has learnt of
  */
-public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home, TopicKeyring keyring) {
+public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home, TopicKeyring keyring, RosterMemory rosterMemory) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClientProfile {
         Objects.checkIndex(home, roster.members().size());
+    }
+
+    /** One that lies in no file. */
+    public ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home, TopicKeyring keyring) {
+        this(roster, keys, credential, home, keyring, RosterMemory.NONE);
     }
 
     /** For an app that uses no encrypted topic. */
@@ -43,7 +49,7 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
 
     /** @throws ConfigException if the profile or the roster that it names is missing or wrong */
     public static ClientProfile read(Path file) {
-        return JsonFile.read(file, "client profile", ClientProfile::parse);
+        return JsonFile.read(file, "client profile", in -> parse(in, RosterMemory.beside(file)));
     }
 
     /** The file holds the app's secret keys, so only its owner can read it. It refers to {@code rosterFile}. */
@@ -61,19 +67,19 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
 
     /** The same app, with a roster that may give other addresses. */
     public ClientProfile withRoster(Roster other) {
-        return new ClientProfile(other, keys, credential, home, keyring);
+        return new ClientProfile(other, keys, credential, home, keyring, rosterMemory);
     }
 
     public ClientProfile withKeyring(TopicKeyring other) {
-        return new ClientProfile(roster, keys, credential, home, other);
+        return new ClientProfile(roster, keys, credential, home, other, rosterMemory);
     }
 
-    private static ClientProfile parse(JsonSection in) {
+    private static ClientProfile parse(JsonSection in, RosterMemory memory) {
         Roster roster = RosterFile.read(in.path("roster"));
         PrivateKeys keys = in.section("keys", KeyFile::parse);
         Credential credential = PublicFiles.parseCredential(in, roster, keys.publicKeys());
         int member = credential.app().member();
         return new ClientProfile(
-                roster, keys, credential, in.has("home") ? in.member("home", roster) : member, TopicKeyring.parse(in));
+                roster, keys, credential, in.has("home") ? in.member("home", roster) : member, TopicKeyring.parse(in), memory);
     }
 }

@@ -37,7 +37,11 @@ public final class LocalIdentity {
     }
 
     public static LocalIdentity ofApp(Roster roster, Credential credential, SigningKey key) {
-        return new LocalIdentity(LevelRange.OWN, new LatestRoster(roster), new RemoteIdentity.App(credential), key);
+        return ofApp(new LatestRoster(roster), credential, key);
+    }
+
+    public static LocalIdentity ofApp(LatestRoster rosters, Credential credential, SigningKey key) {
+        return new LocalIdentity(LevelRange.OWN, rosters, new RemoteIdentity.App(credential), key);
     }
 
     public Roster roster() {

@@ -1,0 +1,15 @@
+# KC-11: a restarted client believed retired keys again
+
+**Found by** a model that read the documents for known bugs.
+
+**How it showed.** A client that had followed a change of keys was back in its roster file's epoch after a restart, where enough leaked keys certify anything.
+
+**Cause.** The library never stored what it learnt.
+
+**Fix.** `RosterMemory` writes the proofs beside the profile before the client acts on them, as a node does in its folder, and checks them against the roster at the next start.
+
+**What else was considered.** Rewriting `roster.json`. Nodes and offline verifiers may share that file, and it is often read-only.
+
+**Tests.** `RememberedRosterTest`.
+
+**Cost.** One synced write on the client's thread for each change. An app whose folder is read-only gets only a warning, and commands that run with `--authority` store nothing. After a lost change of the roster, the file must be deleted.

@@ -1,0 +1,36 @@
+package org.tallystick.acceptance.cli;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.TallyClient;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The app keeps the founding roster, and nobody runs {@code roster update} on that. */
+@Timeout(600)
+class RememberedRosterTest {
+    @Test
+    void aRestartedAppKnowsTheRetiredKeysBeforeItHasReachedAnyMember(@TempDir Path folder) throws IOException {
+        try (var exchange = new SmallExchange(folder)) {
+            exchange.rotateNodeKeys(1);
+            exchange.nodes.killAll();
+            Path profile = exchange.files.profileFile();
+            assertThat(ClientProfile.read(profile).roster().epoch()).isZero();
+
+            assertThat(epochAtTheStart(profile)).isOne();
+
+            Files.writeString(Path.of(profile + ".roster"), "damaged");
+            assertThat(epochAtTheStart(profile)).isZero();
+        }
+    }
+
+    private static int epochAtTheStart(Path profile) {
+        try (TallyClient restarted = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            return restarted.roster().epoch();
+        }
+    }
+}
