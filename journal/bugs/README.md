@@ -257,6 +257,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-hist-203](bug-hist-203.md) | HIST-203: a publisher in a healthy group stayed stuck until group 0 was back |
 | [bug-proof-201](bug-proof-201.md) | PROOF-201: after one member's restart, an exact stretch could not be exported |
 | [bug-kc-11](bug-kc-11.md) | KC-11: a restarted client believed retired keys again |
+| [bug-kc-13](bug-kc-13.md) | KC-13: a removed reader could open messages for eleven minutes |
+| [bug-kc-23](bug-kc-23.md) | KC-23: messages to encrypted topics failed after a recovery that lost nothing |
+| [bug-kc-9](bug-kc-9.md) | KC-9: a former member, or a revoked app, could open later messages (open for apps) |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |

@@ -52,10 +52,8 @@ final class RandomSecrets {
         audit.expectKeysOf(founders.roster().exchange(), founders.authority(owner));
         lastingReader = dice.nextInt(founders.size());
         for (int home : List.of(owner, lastingReader)) {
-            PublisherApp publisher = exchange.publisherAt(home, true);
-            publisher.whenTheKeyIsOutdated(this::changeReaders);
-            publishers.add(publisher);
-        }
+            publishers.add(exchange.publisherAt(home, true)); }
+ audit.whenKeysAreOutdated(this::restateReaders);
     }
 
     void addTopic() {
@@ -120,6 +118,16 @@ final class RandomSecrets {
         publish();
         exchange.subscriberAt(
                 owner, exchange.context().checker().placedTopic(TOPIC).orElseThrow());
+    }
+
+    private void restateReaders() {
+        world.after(World.SECOND, () -> {
+            if (isSettled()) {
+                changeReaders();
+            } else {
+                restateReaders();
+            }
+        });
     }
 
     private void changeReaders() {

@@ -1,4 +1,6 @@
 package org.tallystick.client.engine;
+import java.time.Duration;
+import org.tallystick.client.model.PublisherOptions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -196,9 +198,12 @@ class EncryptedTopicTest {
         exchange.statePlacements();
 
         PublisherEngine after = exchange.appOf(0, "third").publisher();
-        assertThat(exchange.failureOf(after.send(text("too early")))).hasMessageContaining("must state them again");
+        CompletableFuture<Receipt> last = after.send(text("last"));
+        PublisherEngine hasty = exchange.appOf(0, "hasty").engine.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(30)));
+        assertThat(exchange.failureOf(hasty.send(text("too early")))).hasMessageContaining("must state them again");
+        assertThat(exchange.log.slices(partitionId)).hasSize(2);
         exchange.await(exchange.appOf(0, Courier.NAME).engine.encryption().setReaders(TOPIC, WITHOUT_2));
-        exchange.await(after.send(text("last")));
+        exchange.await(last);
 
         assertThat(read(1, 3).texts()).containsExactly("first", "under the lost key", "last");
         assertThat(read(2, 3).texts()).containsExactly("first");

@@ -40,7 +40,7 @@ public final class PublisherApp implements SimulatedApp {
     private AppProcess process;
     private @Nullable RegisterApp reader;
     private @Nullable PublisherEngine engine;
-    private @Nullable Runnable onOutdatedKey;
+    
     private boolean hasForgotten;
     private boolean hasMetALoss;
     private long latestDateMillis;
@@ -67,10 +67,7 @@ public final class PublisherApp implements SimulatedApp {
         return reader;
     }
 
-    /** After a recovery, it asks the owner of its encrypted topic for a new key, and starts again. */
-    public void whenTheKeyIsOutdated(Runnable ask) {
-        onOutdatedKey = ask;
-    }
+    
 
     public Publication publish(Topic topic, int partitionIndex, String text, int paddingBytes) {
         var publication = new Publication(text, topic, partitionIndex, paddingBytes);
@@ -161,14 +158,7 @@ public final class PublisherApp implements SimulatedApp {
 
     /** A receipt may expire, and a message of its earlier run may take the number. Nothing else is a reason to fail. */
     private void onFailure(Publication publication, ClientException failure) {
-        if (failure.failure() == Failure.NO_KEY
-                && onOutdatedKey != null
-                && audit.secrets().hasSeenARecovery()) {
-            onOutdatedKey.run();
-            process.kill();
-            context.world().after(World.SECOND, this::restart);
-            return;
-        }
+        
         if (failure.failure() == Failure.RECEIPT_EXPIRED) {
             audit.onExpired(publication.text, publication.partition());
             publication.hasExpired = true;

@@ -31,7 +31,8 @@ public final class SecretsAudit {
     private final Set<TopicKeyId> usedKeys = new HashSet<>();
     private final Map<TopicKeyId, Long> retiredAtMicros = new HashMap<>();
     private byte[] ownersSecret = {};
-    private boolean hasSeenARecovery;
+    private int recovery;
+ private Runnable onOutdatedKeys = () -> {};
 
     SecretsAudit(World world) {
         this.world = world;
@@ -48,12 +49,18 @@ public final class SecretsAudit {
     /** Keys are outdated once the governance log states a recovery, which is before the last member has enacted it. */
     void onCertified(Batch batch) {
         Checkpoint checkpoint = batch.checkpoint();
-        hasSeenARecovery |=
-                batch.partition() == Catalog.GOVERNANCE_PARTITION && checkpoint != null && checkpoint.recovery() > 0;
+        if (batch.partition() == Catalog.GOVERNANCE_PARTITION && checkpoint != null && checkpoint.recovery() > recovery) {
+ recovery = checkpoint.recovery();
+ onOutdatedKeys.run();
+ }
+ }
+
+ public void whenKeysAreOutdated(Runnable owner) {
+ onOutdatedKeys = owner;
     }
 
     public boolean hasSeenARecovery() {
-        return hasSeenARecovery;
+        return recovery > 0;
     }
 
     /** Call it before a change of the readers, and run the result once that has succeeded. */

@@ -26,8 +26,8 @@ import org.tallystick.ledger.roster.GroupTree;
 public final class KeyLease {
     private static final long LEASE_MICROS = MEMORY_MICROS;
 
-    /** A following group that is rebuilt after a recovery of group 0 may come to name the same height for another log. */
-    private static final long LONGEST_UNCHECKED_MICROS = 9 * LEASE_MICROS;
+    /** A following group that is rebuilt after a recovery of group 0 may come to name the same height for another log. With the lease, this makes the two minutes. */
+    private static final long LONGEST_UNCHECKED_MICROS = LEASE_MICROS;
 
     private final Scheduler scheduler;
     private final TopicDirectory topics;

@@ -184,6 +184,12 @@ public final class TopicDirectory {
         return watch != null ? watch : Objects.requireNonNull(unconfirmedWatches.get(NameAndId.of(topic)));
     }
 
+    /** Whether it is an encrypted topic that takes messages again once its owner has stated the readers. */
+    public boolean awaitsItsOwner(String name) {
+        TopicLayout topic = known(name, 0);
+        return topic != null && topic.isEncrypted() && keysOf(topic).keys().awaitsItsOwner();
+    }
+
     /** The client has changed a topic's keys itself. */
     public void learnKeys(Catalog catalog) {
         keyWatches.values().forEach(watch -> watch.learn(catalog));

@@ -1,4 +1,5 @@
 package org.tallystick.client.engine.publish;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
@@ -144,9 +145,7 @@ public final class PublisherEngine {
         if (stoppedBy != null) {
             results.fail(message, stoppedBy);
         } else if (topic == null || topics.isLost(topic) || !mayGoAtOnce(topic)) {
-            Queue<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, this::lookUp);
-            waiting.add(message);
-            message.withdrawal = waiting::remove;
+            awaitTopic(message);
         } else {
             lastTopic = topic;
             lastRevision = topics.revision();
@@ -181,15 +180,22 @@ public final class PublisherEngine {
         return logged;
     }
 
-    private Queue<PendingMessage> lookUp(String name) {
-        var waiting = new PriorityQueue<PendingMessage>(Comparator.comparingLong(message -> message.ordinal));
-        lookUp(name, waiting);
-        return waiting;
+    private void awaitTopic(PendingMessage message) {
+        boolean isFirst = !awaitingTopic.containsKey(message.topic);
+        Queue<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, any -> new PriorityQueue<>(Comparator.comparingLong(one -> one.ordinal)));
+        waiting.add(message);
+        message.withdrawal = waiting::remove;
+        if (isFirst) {
+            lookUp(message.topic, waiting);
+        }
     }
 
     private void lookUp(String name, Queue<PendingMessage> waiting) {
-        long startMicros = scheduler.now();
-        topics.findForPublishing(
+        if (waiting.isEmpty()) {
+            awaitingTopic.remove(name);
+            return;
+        }
+        long startMicros = scheduler.now(); topics.findForPublishing(
                 name,
                 topic -> {
                     awaitingTopic.remove(name);
@@ -198,16 +204,17 @@ public final class PublisherEngine {
                     }
                 },
                 error -> {
+                    if (error.failure() == Failure.NO_KEY && topics.awaitsItsOwner(name)) {
+                        results.blame(String.valueOf(error.getMessage()));
+                        scheduler.alarm(() -> lookUp(name, waiting)).setIn(scheduler.jittered(SLOW_RETRY_MICROS));
+                        return;
+                    }
                     // A later message may have been sent after the topic's creation, and these answers given before it.
                     boolean isDenial = error.failure() == Failure.NO_SUCH_TOPIC;
                     while (!waiting.isEmpty() && (!isDenial || waiting.element().acceptedAtMicros <= startMicros)) {
                         results.fail(waiting.remove(), error);
                     }
-                    if (waiting.isEmpty()) {
-                        awaitingTopic.remove(name);
-                    } else {
-                        lookUp(name, waiting);
-                    }
+                    lookUp(name, waiting);
                 });
     }
 
