@@ -260,6 +260,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-13](bug-kc-13.md) | KC-13: a removed reader could open messages for eleven minutes |
 | [bug-kc-23](bug-kc-23.md) | KC-23: messages to encrypted topics failed after a recovery that lost nothing |
 | [bug-kc-9](bug-kc-9.md) | KC-9: a former member, or a revoked app, could open later messages (open for apps) |
+| [bug-hist-205](bug-hist-205.md) | HIST-205: a growth succeeded while its partitions took nothing |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |
@@ -527,6 +528,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-308](bug-conn-308.md) | CONN-308: a save goes on after `close`, and undoes its successor's confirmed save |
 | [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that was not UTF-8 was altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeds for a deleted topic |
+| [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker puts the gateway's password in the clear on every rival's disk |
+| [bug-conn-306](bug-conn-306.md) | CONN-306: `client.topic` gave old terms, and deleted topics, for ever |
+| [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group silently skips an added partition's records if group 0 is down when it starts |
+| [bug-conn-308](bug-conn-308.md) | CONN-308: a save goes on after `close`, and undoes its successor's confirmed save |
+| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
+| [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeded for a deleted topic |
 | [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` takes an outage for the end of the log |
 | [bug-ops-302](bug-ops-302.md) | OPS-302: after a recovery with a loss, `tally lag` says 0 for a group that has stopped |
 | [bug-ops-303](bug-ops-303.md) | OPS-303: the live audit says SOUND while a whole group is down |

@@ -1,5 +1,4 @@
 package org.tallystick.client;
-import org.tallystick.config.RosterMemory;
 
 import java.util.List;
 import java.util.Set;
@@ -13,6 +12,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Identity;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterMemory;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.Transport;
 
@@ -71,7 +71,9 @@ public final class ClientRuntime implements AutoCloseable {
                 sockets.equals(loop),
                 (itself, proofs) -> new TlsNetwork(
                         transport,
-                        sockets, identity, memory,
+                        sockets,
+                        identity,
+                        memory,
                         (roster, receiver) -> new FrameReader(itself, receiver, helpers, roster, proofs)),
                 identity,
                 options);

@@ -50,7 +50,7 @@ final class FirstLevelRegisters {
     synchronized CompletableFuture<Map<RegisterOfKeys, LastValue>> all() {
         if (all == null || all.isCompletedExceptionally()) {
             var values = new ConcurrentHashMap<RegisterOfKeys, LastValue>();
-            all = client.topic(Register.topicOf(
+            all = client.knownTopic(Register.topicOf(
                             client.roster().memberName(client.app().member())))
                     .thenCompose(topic -> CompletableFuture.allOf(IntStream.range(0, topic.partitionCount())
                             .mapToObj(index -> collect(new TopicPartition(topic.name(), index), values))

@@ -226,7 +226,7 @@ final class GroupMembership {
     }
 
     private void beat() throws InterruptedException, ExecutionException {
-        Topic found = client.topic(topic).get();
+        Topic found = client.knownTopic(topic).get();
         if (!hasStarts) {
             positions.begin(found, otherwise).get();
             hasStarts = true;

@@ -70,7 +70,7 @@ final class LagSurvey {
 
     private Set<Name> registersWrittenSince(long timeMillis) {
         String topic = Register.topicOf(client.roster().memberName(client.app().member()));
-        int partitions = client.topic(topic)
+        int partitions = client.knownTopic(topic)
                 .thenApply(Topic::partitionCount)
                 .exceptionallyCompose(error -> Register.isMissing(error)
                         ? CompletableFuture.completedFuture(0)

@@ -123,7 +123,9 @@ public final class PositionStore implements AutoCloseable {
     private CompletableFuture<StoredTable> open(Version version, boolean looksForExpiry) {
         byte[] value = version.value();
         CompletableFuture<Found> found = value != null
-                ? client.topic(register.topic()).thenAccept(this::follow).thenCompose(known -> decode(value, version))
+                ? client.knownTopic(register.topic())
+                        .thenAccept(this::follow)
+                        .thenCompose(known -> decode(value, version))
                 : version.writes() > 0 ? CompletableFuture.completedFuture(lost()) : inherit(looksForExpiry);
         return found.thenApply(contents -> new StoredTable(version, contents, TableLayers.NONE));
     }

@@ -158,7 +158,7 @@ public final class Register implements AutoCloseable {
 
     private <T> CompletableFuture<T> ifTopicExists(
             Function<TopicPartition, CompletableFuture<T>> question, T otherwise) {
-        return client.topic(topic)
+        return client.knownTopic(topic)
                 .thenCompose(found -> question.apply(new TopicPartition(topic, partitionIn(found))))
                 .exceptionallyCompose(error -> isMissing(error)
                         ? CompletableFuture.completedFuture(otherwise)
@@ -192,7 +192,7 @@ public final class Register implements AutoCloseable {
     }
 
     private CompletableFuture<Topic> foundOrCreated() {
-        return client.topic(topic)
+        return client.knownTopic(topic)
                 .exceptionallyCompose(
                         error -> isMissing(error) ? createTopic() : CompletableFuture.failedFuture(error));
     }

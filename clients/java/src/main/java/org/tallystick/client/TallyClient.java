@@ -1,5 +1,4 @@
 package org.tallystick.client;
-import org.tallystick.config.RosterMemory;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +33,7 @@ import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyWrapping;
+import org.tallystick.config.RosterMemory;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
@@ -89,7 +89,8 @@ public final class TallyClient implements AutoCloseable {
     }
 
     public static TallyClient connect(ClientProfile profile, ClientOptions options) {
-        return connect(ClientRuntime.identityOf(profile), profile.rosterMemory(), ClientRuntime.homedBy(profile, options));
+        return connect(
+                ClientRuntime.identityOf(profile), profile.rosterMemory(), ClientRuntime.homedBy(profile, options));
     }
 
     /** @throws ConfigException if the profile or its roster is missing or wrong */
@@ -332,9 +333,14 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.prepareToPublish(topic));
     }
 
-    /** Finds a topic, and asks all members whether a recovery has lost it. An app that only publishes needs no more than {@link #prepareToPublish}. */
+    /** Finds a topic with its present terms, and asks all members whether a recovery has lost it. An app that only publishes needs no more than {@link #prepareToPublish}. */
     public CompletableFuture<Topic> topic(String name) {
         return call(() -> driver.engine.topic(name));
+    }
+
+    /** For its partitions. It asks nobody about a topic that the client has found before, so the terms may be old. */
+    CompletableFuture<Topic> knownTopic(String name) {
+        return call(() -> driver.engine.knownTopic(name));
     }
 
     /** Exports logs with their proofs, and compares the members' copies. */

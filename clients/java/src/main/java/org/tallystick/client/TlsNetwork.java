@@ -1,13 +1,13 @@
 package org.tallystick.client;
-import org.tallystick.ledger.trust.LatestRoster;
-import org.tallystick.config.RosterMemory;
 
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.route.Network.Receiver;
 import org.tallystick.client.model.Identity;
+import org.tallystick.config.RosterMemory;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
@@ -26,12 +26,15 @@ final class TlsNetwork implements Network {
     TlsNetwork(
             Transport transport,
             Loop loop,
-            Identity identity, RosterMemory memory,
+            Identity identity,
+            RosterMemory memory,
             BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers) {
         this.transport = transport;
         this.loop = loop;
         this.self = LocalIdentity.ofApp(
-                new LatestRoster(memory.extend(identity.roster()), memory::store), identity.credential(), identity.keys().signing());
+                new LatestRoster(memory.extend(identity.roster()), memory::store),
+                identity.credential(),
+                identity.keys().signing());
         this.readers = readers;
     }
 

@@ -18,7 +18,13 @@ import org.tallystick.ledger.roster.Roster;
  * @param home the member whose node it prefers
  * @param rosterMemory the changes of that roster which the app has learnt of
  */
-public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home, TopicKeyring keyring, RosterMemory rosterMemory) {
+public record ClientProfile(
+        Roster roster,
+        PrivateKeys keys,
+        Credential credential,
+        int home,
+        TopicKeyring keyring,
+        RosterMemory rosterMemory) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public ClientProfile {
@@ -80,6 +86,11 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
         Credential credential = PublicFiles.parseCredential(in, roster, keys.publicKeys());
         int member = credential.app().member();
         return new ClientProfile(
-                roster, keys, credential, in.has("home") ? in.member("home", roster) : member, TopicKeyring.parse(in), memory);
+                roster,
+                keys,
+                credential,
+                in.has("home") ? in.member("home", roster) : member,
+                TopicKeyring.parse(in),
+                memory);
     }
 }

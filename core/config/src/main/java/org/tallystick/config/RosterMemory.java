@@ -1,10 +1,11 @@
 package org.tallystick.config;
-import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.trust.EpochProof;
-import org.tallystick.ledger.roster.Roster;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+
 import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.EpochProof;
 
 /**
  * The changes of the roster that an app has seen proven, in a file beside its profile. Without them, a restart would take it back to keys
@@ -39,7 +40,10 @@ public final class RosterMemory {
             epoch = Math.max(epoch, latest.epoch());
             return latest;
         } catch (ConfigException | InvalidProofException e) {
-            LOG.log(System.Logger.Level.WARNING, file + " is not used, so this app starts from epoch " + roster.epoch() + " of the roster: " + e.getMessage());
+            LOG.log(
+                    System.Logger.Level.WARNING,
+                    file + " is not used, so this app starts from epoch " + roster.epoch() + " of the roster: "
+                            + e.getMessage());
             return roster;
         }
     }
@@ -53,7 +57,10 @@ public final class RosterMemory {
         try {
             RosterFile.write(file, proven);
         } catch (ConfigException e) {
-            LOG.log(System.Logger.Level.WARNING, "The roster has changed, and this app will have forgotten that after a restart. Run `tally roster update` on its roster. " + e.getMessage());
+            LOG.log(
+                    System.Logger.Level.WARNING,
+                    "The roster has changed, and this app will have forgotten that after a restart. Run `tally roster update` on its roster. "
+                            + e.getMessage());
         }
     }
 }

@@ -52,8 +52,9 @@ final class RandomSecrets {
         audit.expectKeysOf(founders.roster().exchange(), founders.authority(owner));
         lastingReader = dice.nextInt(founders.size());
         for (int home : List.of(owner, lastingReader)) {
-            publishers.add(exchange.publisherAt(home, true)); }
- audit.whenKeysAreOutdated(this::restateReaders);
+            publishers.add(exchange.publisherAt(home, true));
+        }
+        audit.whenKeysAreOutdated(this::restateReaders);
     }
 
     void addTopic() {

@@ -9,14 +9,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
@@ -88,6 +91,32 @@ class GroupsTest {
         exchange.group(1).startAll();
 
         assertThat(sender.await().receipts).containsKey("during");
+    }
+
+    @Test
+    void aGrowthIntoAGroupThatIsDownDoesNotSucceed() {
+        exchange.expectGrowth();
+        var owner = new AppProcess(
+                exchange.context(), exchange.newApp(1, "planner"), ClientOptions.DEFAULT, Duration.ofSeconds(30));
+        var outcomes = new ArrayList<String>();
+        Runnable grow = () -> owner.use(client -> owner.whenDone(
+                client.growTopic(new GrowTopic("own", 2, List.of(2))),
+                _ -> outcomes.add("grown"),
+                error -> outcomes.add(error.getMessage())));
+
+        owner.use(client ->
+                owner.whenDone(client.createTopic("own", 1), _ -> outcomes.add("created"), owner::onUnexpected));
+        exchange.runUntil(() -> outcomes.size() == 1);
+        exchange.group(2).cutPowerEverywhere();
+
+        grow.run();
+        exchange.runUntil(() -> outcomes.size() == 2);
+        assertThat(outcomes.getLast()).contains("the new ones in group 2 take no message yet");
+
+        exchange.group(2).startAll();
+        grow.run();
+        exchange.runUntil(() -> outcomes.size() == 3);
+        assertThat(outcomes).endsWith("grown");
     }
 
     @Test

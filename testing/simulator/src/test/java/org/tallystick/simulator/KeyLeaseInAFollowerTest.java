@@ -1,21 +1,23 @@
 package org.tallystick.simulator;
-import org.tallystick.client.model.ClientOptions;
-import org.tallystick.ledger.governance.Courier;
-import org.tallystick.simulator.app.AppProcess;
-import org.tallystick.client.engine.ClientEngine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.tallystick.ledger.wire.ToClient;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ClientEngine;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.config.MemberSecret;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
-import java.util.List;
-import org.tallystick.config.MemberSecret;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.world.SimulatedMembers;
-import org.tallystick.consensus.env.Tuning;
 import org.tallystick.simulator.world.World;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A following group's batches do not show a recovery of group 0, so they cannot prove for long that a topic has no later key. */
 class KeyLeaseInAFollowerTest {
@@ -25,10 +27,19 @@ class KeyLeaseInAFollowerTest {
     @Test
     void aBusyPublisherSealsNothingTwoMinutesAfterAQuorumLastAnswered() {
         exchange.groups().forEach(SimulatedExchange::startAll);
-        exchange.context().checker().apps().secrets().expectKeysOf(founders.roster().exchange(), founders.authority(0));
+        exchange.context()
+                .checker()
+                .apps()
+                .secrets()
+                .expectKeysOf(founders.roster().exchange(), founders.authority(0));
         asTheOwner(client -> client.createTopic("in-group-0", 1));
-        asTheOwner(client -> client.encryption().announce(MemberSecret.announcement(founders.roster().exchange(), founders.roster().memberName(0), List.of(founders.authority(0)))));
-        Topic topic = asTheOwner(client -> client.createTopic(new CreateTopic("sealed", 1).encrypted())).topic();
+        asTheOwner(client -> client.encryption()
+                .announce(MemberSecret.announcement(
+                        founders.roster().exchange(),
+                        founders.roster().memberName(0),
+                        List.of(founders.authority(0)))));
+        Topic topic = asTheOwner(client -> client.createTopic(new CreateTopic("sealed", 1).encrypted()))
+                .topic();
         assertThat(topic.groups()).containsExactly(1);
         var sender = new TestPublisher(exchange, exchange.newApp(0, "teller"), PublisherOptions.DEFAULT);
         sender.send(topic, 0, "first").await();

@@ -229,16 +229,17 @@ public final class AdminEngine {
                 assurance,
                 (catalog, isConfirmed) -> {
                     CreateTopic command = asked.ownedBy(member());
-                    if (existsAsAsked(command, catalog)) {
+                    boolean exists = existsAsAsked(command, catalog);
+                    if (!exists && objectionTo(command, catalog) == null) {
+                        publish(command, result);
+                    } else if (assurance != Assurance.QUORUM) {
+                        // That one member may be hiding the decision that allows it, or that has deleted it.
+                        create(asked, Assurance.QUORUM, result);
+                    } else if (exists) {
                         result.complete(
                                 new TopicCreation(catalog.topic(command.name()).orElseThrow(), true));
-                    } else if (objectionTo(command, catalog) == null) {
-                        publish(command, result);
-                    } else if (assurance == Assurance.QUORUM) {
-                        result.completeExceptionally(notCreated(command, catalog));
                     } else {
-                        // That one member may be hiding the decision that allows it.
-                        create(asked, Assurance.QUORUM, result);
+                        result.completeExceptionally(notCreated(command, catalog));
                     }
                 },
                 result::completeExceptionally);
@@ -300,7 +301,7 @@ public final class AdminEngine {
         });
     }
 
-    /** Completes once a checkpoint has placed the partitions, whoever has asked for them. */
+    /** Completes once their groups have the checkpoint that places the partitions, whoever has asked for them. */
     CompletableFuture<TopicGrowth> grow(GrowTopic command) {
         var result = new CompletableFuture<TopicGrowth>();
         governance.readAll(
@@ -346,7 +347,7 @@ public final class AdminEngine {
                         last -> topics.describe(
                                 name,
                                 routes.requestDeadline(),
-                                topic -> result.complete(new TopicGrowth(topic, before)),
+                                topic -> decisionSpread.confirm(new TopicGrowth(topic, before), result),
                                 failed),
                         failed),
                 failed);

@@ -185,6 +185,14 @@ public final class ClientEngine {
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
+        topics.describeAfresh(
+                name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
+        return result;
+    }
+
+    /** Like {@link #topic}, but it asks nobody about a topic that it has found before, so the terms may be old. */
+    public CompletableFuture<Topic> knownTopic(String name) {
+        var result = new CompletableFuture<Topic>();
         topics.describe(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
         return result;
     }

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.GovernanceReader;
 import org.tallystick.client.engine.route.AnswersByKey;
@@ -18,6 +19,7 @@ import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
@@ -68,13 +70,34 @@ public final class DecisionSpread {
         return confirm(changed, "The new key of " + changed.name() + " is handed out", GroupTree.ROOT);
     }
 
+    /** The same for a growth, which concerns only the groups that get the new partitions. */
+    void confirm(TopicGrowth growth, CompletableFuture<TopicGrowth> result) {
+        Topic topic = growth.topic();
+        poll(topic.lastPlacement().groups(), routes.requestDeadline()).thenAccept(behind -> {
+            if (behind.isEmpty()) {
+                result.complete(growth);
+            } else {
+                result.completeExceptionally(
+                        new ClientException(
+                                Failure.NOT_IN_FORCE,
+                                "The topic " + topic.name() + " has grown to " + topic.partitionCount()
+                                        + " partitions, but the new ones in " + namesOf(behind)
+                                        + " take no message yet: no quorum there says that it knows of them. Nothing needs to be sent again. See to those nodes."));
+            }
+        });
+    }
+
+    private static String namesOf(List<Integer> groups) {
+        return groups.stream().map(group -> "group " + group).collect(Collectors.joining(", "));
+    }
+
     private <T> CompletableFuture<T> confirm(T outcome, String whatIsDone, int firstGroup) {
         return groupsBehind(firstGroup, routes.requestDeadline()).thenApply(behind -> {
             if (!behind.isEmpty()) {
                 throw new ClientException(
                         Failure.NOT_IN_FORCE,
                         whatIsDone + ", but it is NOT in force in "
-                                + behind.stream().map(group -> "group " + group).collect(Collectors.joining(", "))
+                                + namesOf(behind)
                                 + ": no quorum there says that it has stored the decision. The old rights and keys may"
                                 + " count there until it has. Nothing needs to be sent again. See to those nodes, and run"
                                 + " `tally status` until it succeeds.");
@@ -89,13 +112,20 @@ public final class DecisionSpread {
     }
 
     private CompletableFuture<List<Integer>> groupsBehind(int firstGroup, long deadlineMicros) {
+        return poll(
+                IntStream.range(
+                                firstGroup,
+                                governance.catalog().roster().groups().size())
+                        .boxed()
+                        .toList(),
+                deadlineMicros);
+    }
+
+    private CompletableFuture<List<Integer>> poll(List<Integer> groups, long deadlineMicros) {
         Catalog catalog = governance.catalog();
         var poll = new Poll(catalog.head().height(), catalog.recovery(), deadlineMicros);
-        int groups = catalog.roster().groups().size();
-        poll.unsettled = groups - firstGroup;
-        for (int group = firstGroup; group < groups; group++) {
-            poll.ask(routes.main(group));
-        }
+        poll.unsettled = groups.size();
+        groups.forEach(group -> poll.ask(routes.main(group)));
         return poll.result;
     }
 

@@ -1,11 +1,10 @@
 package org.tallystick.client.engine;
-import java.time.Duration;
-import org.tallystick.client.model.PublisherOptions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.Start;
@@ -199,7 +199,9 @@ class EncryptedTopicTest {
 
         PublisherEngine after = exchange.appOf(0, "third").publisher();
         CompletableFuture<Receipt> last = after.send(text("last"));
-        PublisherEngine hasty = exchange.appOf(0, "hasty").engine.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(30)));
+        PublisherEngine hasty = exchange.appOf(0, "hasty")
+                .engine
+                .newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(30)));
         assertThat(exchange.failureOf(hasty.send(text("too early")))).hasMessageContaining("must state them again");
         assertThat(exchange.log.slices(partitionId)).hasSize(2);
         exchange.await(exchange.appOf(0, Courier.NAME).engine.encryption().setReaders(TOPIC, WITHOUT_2));

@@ -36,7 +36,9 @@ import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
@@ -217,6 +219,17 @@ public final class ScriptedExchange {
         write(
                 Catalog.GOVERNANCE_PARTITION,
                 List.of(new CreateTopic(name, partitions).with(Access.OPEN).encode()));
+    }
+
+    /** Logs a proposal, and a quorum's approvals. */
+    public void enact(Change change) {
+        var motion = new Motion(0, 1, wallMillis() + 60_000, "", List.of(change));
+        write(Catalog.GOVERNANCE_PARTITION, List.of(log.open(motion).encode()));
+        for (int member = 1; member < 5; member++) {
+            write(
+                    Catalog.GOVERNANCE_PARTITION,
+                    List.of(log.approve(motion, member).encode()));
+        }
     }
 
     /** Logs one batch of somebody else's messages. */

@@ -63,6 +63,7 @@ public final class KafkaErrors {
             // Of Kafka's errors, this one leaves open whether a write took effect. OVER_QUOTA does not prove that it
             // did not.
             case OVER_QUOTA,
+                    NOT_IN_FORCE,
                     UNAVAILABLE,
                     TIMED_OUT,
                     OUTCOME_UNKNOWN,

@@ -1,9 +1,10 @@
 package org.tallystick.acceptance.cli;
-import java.nio.file.Path;
+
 import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(600)
 class EncryptionAfterALeaverTest {
@@ -14,11 +15,13 @@ class EncryptionAfterALeaverTest {
             String leaver = exchange.files.roster().memberName(3);
             exchange.as(0, "keys announce").succeeded();
             exchange.as(3, "keys announce").succeeded();
-            exchange.tally("topic create shared --encrypted --readers " + owner + "," + leaver).succeeded();
+            exchange.tally("topic create shared --encrypted --readers " + owner + "," + leaver)
+                    .succeeded();
             exchange.tally("topic create private --encrypted").succeeded();
             exchange.makeNodeKeys("rail-0");
             exchange.tally("keys authority --out rail.key").succeeded();
-            exchange.tally("roster member railway rail-0.pub --authority rail.key --out rail.member").succeeded();
+            exchange.tally("roster member railway rail-0.pub --authority rail.key --out rail.member")
+                    .succeeded();
             exchange.as(0, "propose member " + leaver + " rail.member").succeeded();
             exchange.as(1, "proposal approve 1").succeeded();
             exchange.as(2, "proposal approve 1").succeeded();
@@ -26,7 +29,10 @@ class EncryptionAfterALeaverTest {
             exchange.tally("roster update latest.json").succeeded();
 
             exchange.start("publish private").type("secret\n").finish().succeeded();
-            exchange.start("publish shared --timeout 15").type("secret\n").finish().failedSaying("has left the exchange with " + leaver);
+            exchange.start("publish shared --timeout 15")
+                    .type("secret\n")
+                    .finish()
+                    .failedSaying("has left the exchange with " + leaver);
 
             exchange.as(0, "topic readers shared " + owner).succeeded();
             exchange.start("publish shared").type("secret\n").finish().succeeded();

@@ -1,14 +1,16 @@
 package org.tallystick.acceptance.cli;
-import org.tallystick.config.ClientProfile;
-import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.TallyClient;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.config.ClientProfile;
 
 /** The app keeps the founding roster, and nobody runs {@code roster update} on that. */
 @Timeout(600)

@@ -26,7 +26,6 @@ import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.SimulatedMembers;
-import org.tallystick.simulator.world.World;
 
 /** Publishes messages, and after a restart either sends the unacknowledged ones again or forgets them. */
 public final class PublisherApp implements SimulatedApp {
@@ -40,7 +39,7 @@ public final class PublisherApp implements SimulatedApp {
     private AppProcess process;
     private @Nullable RegisterApp reader;
     private @Nullable PublisherEngine engine;
-    
+
     private boolean hasForgotten;
     private boolean hasMetALoss;
     private long latestDateMillis;
@@ -66,8 +65,6 @@ public final class PublisherApp implements SimulatedApp {
         reader = new RegisterApp(context, identity);
         return reader;
     }
-
-    
 
     public Publication publish(Topic topic, int partitionIndex, String text, int paddingBytes) {
         var publication = new Publication(text, topic, partitionIndex, paddingBytes);
@@ -158,7 +155,7 @@ public final class PublisherApp implements SimulatedApp {
 
     /** A receipt may expire, and a message of its earlier run may take the number. Nothing else is a reason to fail. */
     private void onFailure(Publication publication, ClientException failure) {
-        
+
         if (failure.failure() == Failure.RECEIPT_EXPIRED) {
             audit.onExpired(publication.text, publication.partition());
             publication.hasExpired = true;

@@ -32,7 +32,7 @@ public final class SecretsAudit {
     private final Map<TopicKeyId, Long> retiredAtMicros = new HashMap<>();
     private byte[] ownersSecret = {};
     private int recovery;
- private Runnable onOutdatedKeys = () -> {};
+    private Runnable onOutdatedKeys = () -> {};
 
     SecretsAudit(World world) {
         this.world = world;
@@ -49,14 +49,16 @@ public final class SecretsAudit {
     /** Keys are outdated once the governance log states a recovery, which is before the last member has enacted it. */
     void onCertified(Batch batch) {
         Checkpoint checkpoint = batch.checkpoint();
-        if (batch.partition() == Catalog.GOVERNANCE_PARTITION && checkpoint != null && checkpoint.recovery() > recovery) {
- recovery = checkpoint.recovery();
- onOutdatedKeys.run();
- }
- }
+        if (batch.partition() == Catalog.GOVERNANCE_PARTITION
+                && checkpoint != null
+                && checkpoint.recovery() > recovery) {
+            recovery = checkpoint.recovery();
+            onOutdatedKeys.run();
+        }
+    }
 
- public void whenKeysAreOutdated(Runnable owner) {
- onOutdatedKeys = owner;
+    public void whenKeysAreOutdated(Runnable owner) {
+        onOutdatedKeys = owner;
     }
 
     public boolean hasSeenARecovery() {

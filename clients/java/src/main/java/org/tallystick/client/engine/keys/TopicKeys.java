@@ -31,7 +31,7 @@ public final class TopicKeys implements RecordSealer {
     private final KeyHolder holder;
     private final List<KeyGrant> logged;
     private final int recovery;
- private final List<String> members;
+    private final List<String> members;
     private final List<KeyAnnouncement> announcements;
 
     /** Those that the owner has signed, newest first. */
@@ -51,7 +51,7 @@ public final class TopicKeys implements RecordSealer {
         this.holder = holder;
         logged = List.copyOf(catalog.keys().grantsOf(topic));
         recovery = catalog.recovery();
- members = catalog.roster().memberNames();
+        members = catalog.roster().memberNames();
         announcements = catalog.keys().announcementsOf(topic.owner());
         NavigableMap<Integer, MemberKey> ownerKeys = holder.trustedKeysOf(topic.owner(), catalog);
         for (KeyGrant grant : logged) {
@@ -109,7 +109,8 @@ public final class TopicKeys implements RecordSealer {
 
     /** Whether that catalog would give the same keys. */
     public boolean isAsIn(Catalog catalog) {
-        return recovery == catalog.recovery() && members.equals(catalog.roster().memberNames())
+        return recovery == catalog.recovery()
+                && members.equals(catalog.roster().memberNames())
                 && announcements.equals(catalog.keys().announcementsOf(topic.owner()))
                 && signaturesOf(logged).equals(signaturesOf(catalog.keys().grantsOf(topic)));
     }
@@ -169,20 +170,25 @@ public final class TopicKeys implements RecordSealer {
             return "its owner " + topic.owner() + " has left the exchange with all its keys, so use another topic";
         }
         if (!leaversWithTheKey().isEmpty()) {
-            return "its key has left the exchange with " + String.join(" and ", leaversWithTheKey()) + ", so " + topic.owner()
-                    + " must state the readers again, with `tally topic readers`";
+            return "its key has left the exchange with " + String.join(" and ", leaversWithTheKey()) + ", so "
+                    + topic.owner() + " must state the readers again, with `tally topic readers`";
         }
         return latest == null ? whyNotHeld() : null;
     }
 
     /** Whether the objection to sealing is one that the owner is due to end with a new grant. */
     public boolean awaitsItsOwner() {
-        return !holder.secrets().isEmpty() && members.contains(topic.owner()) && (predatesRecovery() || !leaversWithTheKey().isEmpty());
+        return !holder.secrets().isEmpty()
+                && members.contains(topic.owner())
+                && (predatesRecovery() || !leaversWithTheKey().isEmpty());
     }
 
     private List<String> leaversWithTheKey() {
-        return latestGrant().stream().flatMap(grant -> grant.wrappedKeys().stream()).map(KeyGrant.WrappedKey::member)
-                .filter(member -> !members.contains(member)).toList();
+        return latestGrant().stream()
+                .flatMap(grant -> grant.wrappedKeys().stream())
+                .map(KeyGrant.WrappedKey::member)
+                .filter(member -> !members.contains(member))
+                .toList();
     }
 
     private boolean predatesRecovery() {

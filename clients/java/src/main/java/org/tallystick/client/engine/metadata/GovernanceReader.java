@@ -134,6 +134,7 @@ public final class GovernanceReader implements RouteUser {
     private long deliveredHeight;
 
     private long grewAtMicros = Long.MIN_VALUE / 2;
+    private long caughtUpAtMicros = Long.MIN_VALUE / 2;
     private long progressAtMicros;
     private long nextQueryAtMicros = Long.MIN_VALUE;
 
@@ -301,6 +302,9 @@ public final class GovernanceReader implements RouteUser {
         }
         long height = log.height();
         boolean isCaughtUp = link != null && height >= Math.max(claimedHeight, provenHeight);
+        if (isCaughtUp) {
+            caughtUpAtMicros = scheduler.now();
+        }
         waits.removeIf(wait -> settle(wait, isCaughtUp));
         if (waits.isEmpty()) {
             stop();
@@ -416,6 +420,11 @@ public final class GovernanceReader implements RouteUser {
             return true;
         }
         return false;
+    }
+
+    /** Whether a member has since added to the log, or has had nothing to add. */
+    boolean hasReadSince(long micros) {
+        return caughtUpAtMicros >= micros || grewAtMicros > micros;
     }
 
     private boolean isGrowing() {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.metadata.KeyWatch.LONG_AGO;
 import static org.tallystick.client.engine.time.ClientTimings.RENEWAL_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.keys.KeyHolder;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
@@ -49,12 +51,14 @@ public final class TopicDirectory {
      * @param takesUnconfirmed see {@link #isUnconfirmed}
      * @param needsTerms whether only a whole {@link Topic} will do
      * @param afterPartition it looks for a placement above this ID, until a quorum has shown that there is none
+     * @param readSinceMicros a copy of the governance log counts only if it has been read on since then
      */
-    private record Wanted(int proofEpoch, boolean takesUnconfirmed, boolean needsTerms, int afterPartition) {
+    private record Wanted(
+            int proofEpoch, boolean takesUnconfirmed, boolean needsTerms, int afterPartition, long readSinceMicros) {
         static final Wanted FOR_READING = new Wanted(0, true, false);
 
         Wanted(int proofEpoch, boolean takesUnconfirmed, boolean needsTerms) {
-            this(proofEpoch, takesUnconfirmed, needsTerms, 0);
+            this(proofEpoch, takesUnconfirmed, needsTerms, 0, LONG_AGO);
         }
 
         static Wanted provenSince(int epoch) {
@@ -159,7 +163,12 @@ public final class TopicDirectory {
         if (isClosed) {
             scheduler.later(() -> failed.accept(ClientException.closed()));
         } else {
-            new Search(name, routes.requestDeadline(), new Wanted(0, false, true, afterPartition), found, failed)
+            new Search(
+                            name,
+                            routes.requestDeadline(),
+                            new Wanted(0, false, true, afterPartition, LONG_AGO),
+                            found,
+                            failed)
                     .start();
         }
     }
@@ -271,9 +280,20 @@ public final class TopicDirectory {
         findKept(name, deadlineMicros, Wanted.FOR_READING, found, failed);
     }
 
-    /** Like {@link #findKept}, with the topic's terms. Only a replay of the governance log shows those. */
+    /** Like {@link #findKept}, with the terms that the topic had when the client last found it. Only a replay of the governance log shows those. */
     public void describe(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         findKept(name, deadlineMicros, new Wanted(0, true, true), topic -> found.accept((Topic) topic), failed);
+    }
+
+    /** Like {@link #describe}, but it reads the governance log on first, and so answers as a new client would. */
+    public void describeAfresh(
+            String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        findKept(
+                name,
+                deadlineMicros,
+                new Wanted(0, true, true, 0, scheduler.now()),
+                topic -> found.accept((Topic) topic),
+                failed);
     }
 
     private void findKept(
@@ -320,7 +340,12 @@ public final class TopicDirectory {
                 onKept.accept(shown);
             } else {
                 // Every reader now refuses the lost branch, and starts again if it has read that.
-                new Search(shown.name(), deadlineMicros, new Wanted(0, false, wanted.needsTerms), onKept, failed)
+                new Search(
+                                shown.name(),
+                                deadlineMicros,
+                                new Wanted(0, false, wanted.needsTerms, 0, wanted.readSinceMicros),
+                                onKept,
+                                failed)
                         .start();
             }
         });
@@ -339,7 +364,7 @@ public final class TopicDirectory {
             Consumer<TopicLayout> found,
             Consumer<ClientException> failed) {
         TopicLayout known = known(name, wanted.proofEpoch);
-        if (known != null && (known instanceof Topic || !wanted.needsTerms)) {
+        if (known != null && wanted.readSinceMicros == LONG_AGO && (known instanceof Topic || !wanted.needsTerms)) {
             scheduler.later(() -> found.accept(known));
         } else {
             new Search(name, deadlineMicros, wanted, found, failed).start();
@@ -418,6 +443,7 @@ public final class TopicDirectory {
     private final class Search {
         private final String name;
         private final int proofEpoch;
+        private final long readSinceMicros;
         private final long deadlineMicros;
         private final boolean isLayoutEnough;
         private final @Nullable Consumer<Catalog> ifUnconfirmed;
@@ -438,6 +464,7 @@ public final class TopicDirectory {
                 Consumer<ClientException> failed) {
             this.name = name;
             this.proofEpoch = wanted.proofEpoch;
+            this.readSinceMicros = wanted.readSinceMicros;
             this.afterPartition = wanted.afterPartition;
             this.deadlineMicros = deadlineMicros;
             this.ifUnconfirmed = wanted.takesUnconfirmed ? catalog -> conclude(catalog, true) : null;
@@ -471,7 +498,7 @@ public final class TopicDirectory {
 
             follower()
                     .await(
-                            this::isAnsweredBy,
+                            goalIn(follower()),
                             Assurance.ONE_MEMBER,
                             deadlineMicros,
                             shortcutIn(firstFollower),
@@ -496,7 +523,7 @@ public final class TopicDirectory {
             if (group != firstFollower) {
                 follower(group)
                         .await(
-                                this::isAnsweredBy,
+                                goalIn(follower(group)),
                                 Assurance.NONE,
                                 scheduler.now() + TIMEOUT_MICROS,
                                 (catalog, isConfirmed) -> {
@@ -515,7 +542,7 @@ public final class TopicDirectory {
 
                 follower()
                         .await(
-                                this::isAnsweredBy,
+                                goalIn(follower()),
                                 Assurance.NONE,
                                 deadlineMicros,
                                 (catalog, isConfirmed) -> conclude(catalog),
@@ -533,7 +560,7 @@ public final class TopicDirectory {
 
         private void askRoot(Assurance assurance) {
             governance.await(
-                    this::isAnsweredBy,
+                    goalIn(governance),
                     assurance,
                     deadlineMicros,
                     assurance == Assurance.QUORUM ? shortcutIn(GroupTree.ROOT) : null,
@@ -568,6 +595,10 @@ public final class TopicDirectory {
                         }
                         whenDone.run();
                     });
+        }
+
+        private Predicate<Catalog> goalIn(GovernanceReader reader) {
+            return catalog -> isOver || (reader.hasReadSince(readSinceMicros) && isAnsweredBy(catalog));
         }
 
         private boolean isAnsweredBy(Catalog catalog) {

@@ -1,8 +1,8 @@
 package org.tallystick.client.engine.publish;
-import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -182,7 +182,8 @@ public final class PublisherEngine {
 
     private void awaitTopic(PendingMessage message) {
         boolean isFirst = !awaitingTopic.containsKey(message.topic);
-        Queue<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, any -> new PriorityQueue<>(Comparator.comparingLong(one -> one.ordinal)));
+        Queue<PendingMessage> waiting = awaitingTopic.computeIfAbsent(
+                message.topic, any -> new PriorityQueue<>(Comparator.comparingLong(one -> one.ordinal)));
         waiting.add(message);
         message.withdrawal = waiting::remove;
         if (isFirst) {
@@ -195,7 +196,8 @@ public final class PublisherEngine {
             awaitingTopic.remove(name);
             return;
         }
-        long startMicros = scheduler.now(); topics.findForPublishing(
+        long startMicros = scheduler.now();
+        topics.findForPublishing(
                 name,
                 topic -> {
                     awaitingTopic.remove(name);

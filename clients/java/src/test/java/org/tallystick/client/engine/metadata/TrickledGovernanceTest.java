@@ -15,7 +15,6 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.DeleteTopic;
-import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.wire.ToClient;
 
 /**
@@ -84,16 +83,7 @@ class TrickledGovernanceTest {
     /** The log comes in parts, and the topic is in it long before its deletion is. */
     @Test
     void aTopicThatALaterPartDeletesIsNotFound() {
-        var deletion =
-                new Motion(0, 1, exchange.wallMillis() + 60_000, "", List.of(new DeleteTopic("member-0.topic-0")));
-        exchange.write(
-                Catalog.GOVERNANCE_PARTITION,
-                List.of(exchange.log.open(deletion).encode()));
-        for (int member = 1; member < 5; member++) {
-            exchange.write(
-                    Catalog.GOVERNANCE_PARTITION,
-                    List.of(exchange.log.approve(deletion, member).encode()));
-        }
+        exchange.enact(new DeleteTopic("member-0.topic-0"));
         assertThat(exchange.log.catalog.topic("member-0.topic-0")).isEmpty();
 
         var topic = app.engine.topic("member-0.topic-0");
