@@ -96,6 +96,20 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-209](bug-lib-209.md) | LIB-209: a lone reader's first save was never fenced |
 | [bug-lib-211](bug-lib-211.md) | LIB-211: a shared group that started at a time hid a gap |
 | [bug-lib-214](bug-lib-214.md) | LIB-214: a running group's positions expired |
+| [bug-conn-308](bug-conn-308.md) | CONN-308: a save went on after `close`, and undid its successor's |
+| [bug-core-401](bug-core-401.md) | CORE-401: a replaced process overwrote its successor's register by closing its own |
+| [bug-lib-201](bug-lib-201.md) | LIB-201: dead subscribers locked a shared group for 35 minutes |
+| [bug-kc-3](bug-kc-3.md) | KC-3: two kinds of reader of one name each processed every message, with no error |
+| [bug-out-3](bug-out-3.md) | OUT-3: deleted groups kept their room |
+| [bug-out-6](bug-out-6.md) | OUT-6: offsets outlived their deleted topic, and broke Kafka's tools |
+| [bug-out-7](bug-out-7.md) | OUT-7: a new group replayed records from before its time |
+| [bug-hist-202](bug-hist-202.md) | HIST-202: after a growth, one group of nodes stopped Kafka consumers in all partitions |
+| [bug-lib-203](bug-lib-203.md) | LIB-203: `tally lag` left out added partitions |
+| [bug-rev-12](bug-rev-12.md) | REV-12: the gateway's lag fell to 0 when it could not find an end |
+| [bug-ops-302](bug-ops-302.md) | OPS-302: after a recovery with a loss, `tally lag` said 0 for a group that had stopped |
+| [bug-ops-207](bug-ops-207.md) | OPS-207: after the upgrade from level 1, `tally lag` denied groups that were behind |
+| [bug-kc-15](bug-kc-15.md) | KC-15: a group with live consumers was called `Empty` or `Dead` after a takeover |
+| [bug-out-9](bug-out-9.md) | OUT-9: a static member that had restarted did not get added partitions |
 | [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
 
 ## Progress and leaders
@@ -527,6 +541,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group silently skips an added partition's records if group 0 is down when it starts |
 | [bug-conn-308](bug-conn-308.md) | CONN-308: a save goes on after `close`, and undoes its successor's confirmed save |
 | [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that was not UTF-8 was altered and acknowledged |
+| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeds for a deleted topic |
 | [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker puts the gateway's password in the clear on every rival's disk |
 | [bug-conn-306](bug-conn-306.md) | CONN-306: `client.topic` gave old terms, and deleted topics, for ever |
@@ -535,7 +550,6 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeded for a deleted topic |
 | [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` takes an outage for the end of the log |
-| [bug-ops-302](bug-ops-302.md) | OPS-302: after a recovery with a loss, `tally lag` says 0 for a group that has stopped |
 | [bug-ops-303](bug-ops-303.md) | OPS-303: the live audit says SOUND while a whole group is down |
 | [bug-ops-304](bug-ops-304.md) | OPS-304: a node whose ports the roster has changed stays on the old ones, and says that it is ready |
 | [bug-rec-2](bug-rec-2.md) | REC-2: retired node keys forged a message, or blocked the plan, through a recovery report |

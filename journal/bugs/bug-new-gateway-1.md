@@ -16,3 +16,6 @@ No gateway can mend that for every client: once the new branch has grown past th
 **Cost.** One more header on records that are read without a quorum.
 
 **Second reading.** The error was forgotten if the consumer paused the partition for 30 s: see [NEW-KAFKA-3](bug-new-kafka-3.md).
+
+**Committed offsets.** A commit now [stores its recovery](../facts-beside-an-offset.md). A group that asks for its offsets after a loss is given the first lost offset, a native reader is warned with `NOT_IN_THE_LOG`, and `tally lag` says `diverged`.
+`OffsetsAcrossGroupsTest#aGroupThatHadReadLostRecordsGoesOnWhereTheLossBegins` shows that. Still open is a consumer that keeps its offset in memory across the recovery, on a connection that has served it no record of that partition.

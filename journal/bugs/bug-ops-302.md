@@ -1,11 +1,13 @@
-# OPS-302: after a recovery with a loss, `tally lag` says 0 for a group that has stopped
+# OPS-302: after a recovery with a loss, `tally lag` said 0 for a group that had stopped
 
-- **What happens.** A group had saved offset 10, and a recovery of the topic's group from backups kept 5 messages. After two new messages, `tally lag` says 0 and exits 0, although the group has read neither and stops with `DIVERGED`. After twelve new ones it says 7.
-- **It takes** a recovery of a following group with a loss, while the registers are in another group.
-- **Promise.** C32.
-- **Cause.** `GroupLag.java:14` turns a position beyond the end into 0, and `LagSurvey` goes by offsets alone.
-- **Likely fix.** Show a position that is beyond the end, or that a recovery gave up, as diverged, and exit 1. Check the gateway's metric too.
-- **Elsewhere.** With the topic's group down, `lag` prints `?`, suggests a missing right, and exits 0 (`LagCommand.java:52`). That was seen once.
-- **Runs.** The exploring run and the script both showed it on e5fc271fd. The control, a recovery without a loss, said 2.
+**Who found it.** A model that tested this part and had not written it.
 
-**State.** It is open, and has no marked test yet. A model that tested this part and had not written it found it.
+**How it showed.** A group had saved offset 10, and a recovery kept 5 messages. After two new ones the lag was 0, and after twelve it was 7.
+
+**Cause.** It went by offsets alone.
+
+**Fix.** A position beyond the end, or beyond what the recoveries have kept of its own, is shown as `diverged`. That and a `?` exit 1.
+
+**Tests.** `OffsetsAcrossGroupsTest#aGroupThatHadReadLostRecordsGoesOnWhereTheLossBegins`.
+
+**Cost.** A few more questions to each group of nodes.

@@ -49,9 +49,13 @@ final class LagCommand implements Runnable {
             return;
         }
         (group == null ? byTopic(lags) : byPartition(lags)).print();
+        if (lags.stream().anyMatch(GroupLag::isDiverged)) {
+            throw new CommandException("A group that has diverged has a position which is not in the log. A recovery has lost"
+                    + " messages that it had read, or its offset was set beyond the end. Choose where it is to go on.");
+        }
         if (lags.stream().anyMatch(lag -> lag.endOffset().isEmpty())) {
-            System.err.println(
-                    "A ? means that no quorum showed the end of a partition. This app may not be allowed to read it.");
+            throw new CommandException("A ? means that no quorum showed the end of a partition. Its nodes may be down, which"
+                    + " `tally status` shows, or this app may not be allowed to read it.");
         }
     }
 
@@ -61,17 +65,12 @@ final class LagCommand implements Runnable {
                 .collect(Collectors.groupingBy(
                         lag -> List.of(lag.app(), lag.group(), lag.partition().topic()),
                         LinkedHashMap::new,
-                        Collectors.mapping(GroupLag::messages, Collectors.toList())))
-                .forEach((names, counts) -> table.add(
+                        Collectors.toList()))
+                .forEach((names, partitions) -> table.add(
                         names.get(0),
                         names.get(1),
                         names.get(2),
-                        counts.size(),
-                        counts.contains(OptionalLong.empty())
-                                ? "?"
-                                : counts.stream()
-                                        .mapToLong(OptionalLong::orElseThrow)
-                                        .sum()));
+                        partitions.size(), totalOf(partitions)));
         return table;
     }
 
@@ -84,9 +83,13 @@ final class LagCommand implements Runnable {
                     lag.partition().partition(),
                     lag.nextOffset(),
                     text(lag.endOffset()),
-                    text(lag.messages()));
+                    totalOf(List.of(lag)));
         }
         return table;
+    }
+
+    private static String totalOf(List<GroupLag> lags) {
+        return lags.stream().anyMatch(GroupLag::isDiverged) ? "diverged" : text(GroupLag.total(lags));
     }
 
     private static String text(OptionalLong count) {

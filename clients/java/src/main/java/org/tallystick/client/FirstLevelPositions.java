@@ -40,44 +40,43 @@ final class FirstLevelPositions {
     private record Inherited(Map<String, Row> byGroup, Set<String> kafkaGroups, Set<String> registers) {}
 
     private final TallyClient client;
-    private @Nullable CompletableFuture<Inherited> inherited;
-
-    FirstLevelPositions(TallyClient client) {
-        this.client = client;
+    private final FirstLevelRegisters registers;
+    private final Map<AppId, CompletableFuture<Inherited>> inherited = new HashMap<>();
+    
+FirstLevelPositions(TallyClient client, FirstLevelRegisters registers) {
+this.client = client;
+this.registers = registers;
     }
 
-    CompletableFuture<Optional<GroupTable>> ofReader(String group) {
-        return inherited()
-                .thenApply(all -> all.registers.contains(READER_PREFIX + group)
-                        ? Optional.of(GroupPositions.tableOfReader(all.byGroup.getOrDefault(group, Row.NONE)))
-                        : Optional.empty());
-    }
-
-    CompletableFuture<Optional<GroupTable>> ofKafkaGroups(int index) {
-        return inherited().thenApply(all -> {
+    /** What the register of that name starts from, under these keys. Empty if no key has written it. */
+    CompletableFuture<Optional<GroupTable>> in(AppId app, String register) {
+        return inheritedBy(app).thenApply(all -> {
+            if (!all.registers.contains(register)) {
+                return Optional.empty();
+            }
+            if (register.startsWith(READER_PREFIX)) {
+                return Optional.of(GroupPositions.tableOfReader(all.byGroup.getOrDefault(register.substring(READER_PREFIX.length()), Row.NONE)));
+            }
             var rows = new TreeMap<>(all.byGroup);
-            rows.keySet().removeIf(group -> !all.kafkaGroups.contains(group) || GroupTable.indexOf(group) != index);
-            return all.registers.contains(TABLE_PREFIX + index) ? Optional.of(new GroupTable(rows)) : Optional.empty();
+            rows.keySet().removeIf(group -> !all.kafkaGroups.contains(group) || !register.equals(TABLE_PREFIX + GroupTable.indexOf(group)));
+            return Optional.of(new GroupTable(rows));
         });
     }
 
-    private synchronized CompletableFuture<Inherited> inherited() {
-        if (inherited == null || inherited.isCompletedExceptionally()) {
-            inherited = client.firstLevelRegisters.all().thenCompose(all -> {
-                var values = new HashMap<>(all);
-                values.keySet()
-                        .removeIf(register -> !register.name().startsWith(READER_PREFIX)
-                                && !register.name().startsWith(TABLE_PREFIX));
-                return FormerKeys.revokedAmong(otherKeysIn(values.keySet()), client)
-                        .thenApply(revoked -> choose(values, revoked));
-            });
-        }
-        return inherited;
+    private synchronized CompletableFuture<Inherited> inheritedBy(AppId app) {
+        inherited.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        return inherited.computeIfAbsent(app, any -> registers.all().thenCompose(all -> {
+            var values = new HashMap<>(all);
+            values.keySet().removeIf(register -> !register.app().name().equals(app.name())
+                    || !(register.name().startsWith(READER_PREFIX) || register.name().startsWith(TABLE_PREFIX)));
+            return FormerKeys.revokedAmong(otherKeysIn(values.keySet(), app), app, client)
+                    .thenApply(revoked -> choose(values, revoked, app));
+        }));
     }
 
-    private Set<Long> otherKeysIn(Set<RegisterOfKeys> registers) {
+    private static Set<Long> otherKeysIn(Set<RegisterOfKeys> registers, AppId app) {
         return registers.stream()
-                .filter(register -> !register.app().equals(client.app()))
+                .filter(register -> !register.app().equals(app))
                 .map(register -> keyOf(register.app()))
                 .collect(Collectors.toSet());
     }
@@ -86,7 +85,7 @@ final class FirstLevelPositions {
         return RowKey.signerOf(app.keys().signing());
     }
 
-    private Inherited choose(Map<RegisterOfKeys, LastValue> values, Set<Long> revoked) {
+    private static Inherited choose(Map<RegisterOfKeys, LastValue> values, Set<Long> revoked, AppId app) {
         var committed = new HashMap<GroupOfKeys, Bookmarks>();
         var saved = new HashMap<GroupOfKeys, Bookmarks>();
         var all = new Inherited(new HashMap<>(), new HashSet<>(), new HashSet<>());
@@ -123,7 +122,7 @@ final class FirstLevelPositions {
             rivals.computeIfAbsent(one.group, any -> new ArrayList<>())
                     .add(new OfKey(
                             keyOf(one.app),
-                            one.app.equals(client.app()),
+                            one.app.equals(app),
                             its,
                             writes.stream()
                                     .mapToLong(LastValue::firstMillis)

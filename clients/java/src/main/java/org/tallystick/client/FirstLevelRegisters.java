@@ -31,9 +31,12 @@ final class FirstLevelRegisters {
     record LastValue(byte[] bytes, long firstMillis, long timeMillis) {}
 
     private final TallyClient client;
+private final boolean isForAllApps;
     private @Nullable CompletableFuture<Map<RegisterOfKeys, LastValue>> all;
 
-    FirstLevelRegisters(TallyClient client) {
+    /** @param isForAllApps whether it keeps the registers of the member's other apps too */
+FirstLevelRegisters(TallyClient client, boolean isForAllApps) {
+this.isForAllApps = isForAllApps;
         this.client = client;
     }
 
@@ -117,7 +120,7 @@ final class FirstLevelRegisters {
 
     private void keepIfOwn(Message message, Map<RegisterOfKeys, LastValue> values) {
         AppId writer = message.publisher().app();
-        if (!writer.name().equals(client.app().name())
+        if (!(isForAllApps || writer.name().equals(client.app().name()))
                 || !message.topic().equals(Register.topicOf(message.publisherMember()))
                 || !message.publisher().isNamed()) {
             return;

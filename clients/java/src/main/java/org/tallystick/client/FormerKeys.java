@@ -32,9 +32,13 @@ final class FormerKeys {
     }
 
     static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, TallyClient client) {
+        return revokedAmong(keys, client.app(), client);
+    }
+
+    static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, AppId app, TallyClient client) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
-                : client.governance().readProven(catalog -> revokedAmong(keys, client.app(), catalog));
+                : client.governance().readProven(catalog -> revokedAmong(keys, app, catalog));
     }
 
     private static Set<Long> revokedAmong(Set<Long> keys, AppId app, Catalog catalog) {

@@ -235,15 +235,18 @@ final class GroupMembership {
         }
         Register.Version version = look();
         GroupAssignment before = withoutTheSilent(GroupAssignment.decode(version.value()));
+        BitSet listed = before.partitionsOf(id);
+        if (leases.held().stream().anyMatch(index -> !listed.get(index))) {
+            leases.loseAll(dropped());
+        }
         if (!before.hasRoomFor(id)) {
+            if (!unheard.isEmpty()) {
+                return;
+            }
             throw new ClientException(
                     Failure.OVER_QUOTA,
                     "The group '" + group + "' has " + GroupAssignment.MAX_SUBSCRIBERS + " subscribers of " + topic
                             + " already. For more, use Kafka's consumers through the gateway.");
-        }
-        BitSet listed = before.partitionsOf(id);
-        if (leases.held().stream().anyMatch(index -> !listed.get(index))) {
-            leases.loseAll(dropped());
         }
         BitSet kept = leases.held();
         GroupAssignment after = before.renewedBy(id, ++beats, kept, found.partitionCount());

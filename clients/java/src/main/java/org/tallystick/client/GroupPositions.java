@@ -1,5 +1,8 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.roster.LeaderSchedule;
+import java.util.function.Function;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +46,7 @@ public final class GroupPositions {
     private final GroupTable committed;
     private final GroupTable saved;
     private final Bookmarks bookmarks;
+private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
 
     /**
      * @param committed from {@link PositionStore#ofKafkaGroups}
@@ -53,6 +57,8 @@ public final class GroupPositions {
         this.committed = committed;
         this.saved = saved;
         this.bookmarks = committed.get(group).unlessFollowedBy(saved.get(READER));
+        committed.row(group).formerKeys().forEach((partition, keys) ->
+                firstPartitionCounts.merge(partition.topic(), CommitFacts.in(keys).firstPartitionCount(), Math::max));
     }
 
     static GroupTable tableOfReader(GroupTable.Row row) {
@@ -87,6 +93,21 @@ public final class GroupPositions {
                 && bookmark.equals(committed.get(group).byPartition().get(partition));
     }
 
+    /** The recovery is known only if the position is the one that was committed. */
+    public CommitFacts factsOf(TopicPartition partition) {
+        GroupTable.Row row = committed.row(group);
+        boolean isCommitted = Objects.equals(in(partition), row.bookmarks().byPartition().get(partition));
+        return new CommitFacts(
+                isCommitted ? CommitFacts.in(row.formerKeysOf(partition)).recovery() : CommitFacts.UNKNOWN_RECOVERY,
+                firstPartitionCounts.getOrDefault(partition.topic(), 0));
+    }
+
+    /** The last recovery before the position was reached, or {@link CommitFacts#UNKNOWN_RECOVERY}. */
+    public long recoveryOf(TopicPartition partition) {
+        Bookmark bookmark = in(partition);
+        return bookmark != null && bookmark.batch() != null ? LeaderSchedule.recoveryOf(bookmark.view()) : factsOf(partition).recovery();
+    }
+
     /** Whether it is the lowest of several that the app's keys had at format level 1. The group may be far beyond it. */
     public boolean isLowestOfSeveral(TopicPartition partition) {
         return formerKeysOf(partition).contains(FirstLevelChoice.LOWEST_OF_SEVERAL);
@@ -109,8 +130,15 @@ public final class GroupPositions {
      * @param timeMillis a certified time, so that a gateway with a wrong clock drops no group early
      */
     public Optional<GroupTable> afterCommit(Map<TopicPartition, Optional<Bookmark>> changes, long timeMillis) {
-        return committed.with(
-                group, rowOf(new Bookmarks(after(changes), bookmarks.nativeSaves()), changes.keySet(), timeMillis));
+        return afterCommit(changes, partition -> CommitFacts.NONE, timeMillis);
+    }
+
+    /** The same, with what is known of each changed partition. */
+    public Optional<GroupTable> afterCommit(
+            Map<TopicPartition, Optional<Bookmark>> changes, Function<TopicPartition, CommitFacts> facts, long timeMillis) {
+        var all = new Bookmarks(after(changes), bookmarks.nativeSaves());
+        return committed.with(group, rowOf(all, changes.keySet(), timeMillis,
+                partition -> changes.containsKey(partition) ? facts.apply(partition) : factsOf(partition)));
     }
 
     /**
@@ -163,13 +191,15 @@ public final class GroupPositions {
     }
 
     private GroupTable.Row rowOf(Bookmarks all, Set<TopicPartition> ownNow, long timeMillis) {
+        return rowOf(all, ownNow, timeMillis, partition -> CommitFacts.NONE);
+    }
+
+    private GroupTable.Row rowOf(Bookmarks all, Set<TopicPartition> ownNow, long timeMillis, Function<TopicPartition, CommitFacts> facts) {
         var formerKeys = new HashMap<TopicPartition, List<Long>>();
-        for (TopicPartition partition : bookmarks.byPartition().keySet()) {
-            List<Long> keys = formerKeysOf(partition);
-            if (!keys.isEmpty() && !ownNow.contains(partition)) {
-                formerKeys.put(partition, keys);
-            }
+        for (TopicPartition partition : all.byPartition().keySet()) {
+            formerKeys.put(partition, facts.apply(partition).before(ownNow.contains(partition) || in(partition) == null ? List.of() : formerKeysOf(partition)));
         }
+        formerKeys.values().removeIf(List::isEmpty);
         return new GroupTable.Row(timeMillis, all, formerKeys);
     }
 
@@ -182,9 +212,9 @@ public final class GroupPositions {
         }
         List<Long> keys = null;
         for (GroupTable.Row row : List.of(committed.row(group), saved.row(READER))) {
-            if (bookmark.equals(row.bookmarks().byPartition().get(partition))
-                    && (keys == null || row.formerKeysOf(partition).isEmpty())) {
-                keys = row.formerKeysOf(partition);
+            List<Long> its = CommitFacts.keysIn(row.formerKeysOf(partition));
+            if (bookmark.equals(row.bookmarks().byPartition().get(partition)) && (keys == null || its.isEmpty())) {
+                keys = its;
             }
         }
         return keys == null ? List.of() : keys;
@@ -192,7 +222,8 @@ public final class GroupPositions {
 
     /**
      * True if the group has no position in this partition, but has one in a partition that the topic had before it. It must then start at
-     * offset 0, or it would skip what was published between the growth and its next start.
+     * offset 0, or it would skip what was published between the growth and its next start. It is false if the group is known to have
+     * begun after the growth.
      */
     public boolean isAddedSince(TopicLayout topic, int index) {
         return isAddedSince(topic.name(), topic, index);
@@ -201,7 +232,7 @@ public final class GroupPositions {
     /** The same for positions under another name, such as those in the gateway's topic of receipts. */
     public boolean isAddedSince(String name, TopicLayout topic, int index) {
         IntPredicate hasPosition = at -> bookmarks.byPartition().containsKey(new TopicPartition(name, at));
-        return !hasPosition.test(index)
+        return !hasPosition.test(index) && index >= firstPartitionCounts.getOrDefault(name, 0)
                 && IntStream.range(0, topic.placementOf(index).firstIndex()).anyMatch(hasPosition);
     }
 

@@ -62,6 +62,11 @@ public final class GroupTable {
             return formerKeys.getOrDefault(partition, List.of());
         }
 
+        /** A row without positions still says that those of the group's native reader are cleared, if it has had one. */
+        private boolean saysNothing() {
+            return bookmarks.byPartition().isEmpty() && bookmarks.nativeSaves() == 0;
+        }
+
         private boolean agreesWith(Row other, TopicPartition in) {
             return Objects.equals(
                             bookmarks.byPartition().get(in),
@@ -185,6 +190,7 @@ public final class GroupTable {
         }
         var next = new TreeMap<>(rows);
         next.put(group, row);
+next.values().removeIf(Row::saysNothing);
         if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
             return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
         }

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.util.Optional;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
@@ -41,28 +42,36 @@ final class LagSurvey {
     private final TallyClient client;
     private final Map<String, AppId> apps = new HashMap<>();
     private final Map<Name, CompletableFuture<GroupTable>> tablesByRegister = new HashMap<>();
-    private final Map<TopicPartition, CompletableFuture<OptionalLong>> ends = new HashMap<>();
+    private final FirstLevelPositions firstLevel;
+private final LagMeter meter;
 
     LagSurvey(TallyClient client) {
         this.client = client;
+        this.firstLevel = new FirstLevelPositions(client, new FirstLevelRegisters(client, true));
+        this.meter = new LagMeter(client, this::topicAsItIsNow);
+    }
+
+    private CompletableFuture<Optional<Topic>> topicAsItIsNow(String name) {
+        return client.governance().read(catalog -> catalog.everCreated(name)).thenApply(found -> {
+            if (found.possiblyStale()) {
+                throw unavailable();
+            }
+            return Optional.of(found.value().orElseThrow()).filter(topic -> !topic.isDeleted());
+        });
     }
 
     /** By app, group, topic and partition. */
     List<GroupLag> since(long timeMillis) {
         try {
-            var positions = new TreeMap<Name, CompletableFuture<Bookmarks>>(Name.ORDER);
+            var positions = new TreeMap<Name, CompletableFuture<GroupPositions>>(Name.ORDER);
             for (Name register : registersWrittenSince(timeMillis)) {
                 groupsIn(register)
                         .forEach(group -> positions.computeIfAbsent(new Name(register.app, group), this::positionsOf));
             }
-            // An end that was asked for before the position could lie below it.
-            positions.values().forEach(CompletableFuture::join);
-            positions
-                    .values()
-                    .forEach(saved -> saved.join().byPartition().keySet().forEach(this::endOf));
-            return positions.entrySet().stream()
-                    .flatMap(group -> lagsOf(group.getKey(), group.getValue().join()))
+            List<CompletableFuture<List<GroupLag>>> lags = positions.entrySet().stream()
+                    .map(group -> group.getValue().thenCompose(saved -> meter.of(group.getKey().app, group.getKey().name, saved)))
                     .toList();
+            return lags.stream().flatMap(lag -> lag.join().stream()).toList();
         } catch (CompletionException e) {
             throw e.getCause() instanceof ClientException cause ? cause : e;
         }
@@ -80,7 +89,7 @@ final class LagSurvey {
         for (int index = 0; index < partitions; index++) {
             scan(new TopicPartition(topic, index), timeMillis, write -> {
                 byte[] key = write.key();
-                if (key != null && write.publisher().isAppWide()) {
+                if (key != null && (write.publisher().isAppWide() || write.publisher().isNamed())) {
                     apps.put(write.publisherApp(), write.publisher().app());
                     found.add(new Name(write.publisherApp(), new String(key, StandardCharsets.UTF_8)));
                 }
@@ -130,37 +139,18 @@ final class LagSurvey {
         return isKafkas ? tableOf(register.app, register.name).join().groups() : Set.of();
     }
 
-    private CompletableFuture<Bookmarks> positionsOf(Name group) {
+    private CompletableFuture<GroupPositions> positionsOf(Name group) {
         return tableOf(group.app, FirstLevelPositions.TABLE_PREFIX + GroupTable.indexOf(group.name))
                 .thenCombine(
                         tableOf(group.app, FirstLevelPositions.READER_PREFIX + group.name),
-                        (committed, saved) -> new GroupPositions(group.name, committed, saved).bookmarks());
+                        (committed, saved) -> new GroupPositions(group.name, committed, saved));
     }
 
     private CompletableFuture<GroupTable> tableOf(String app, String register) {
         return tablesByRegister.computeIfAbsent(
                 new Name(app, register),
-                any -> PositionStore.positionsOf(client, Objects.requireNonNull(apps.get(app)), register));
+                any -> PositionStore.positionsOf(client, firstLevel, Objects.requireNonNull(apps.get(app)), register));
     }
 
-    private CompletableFuture<OptionalLong> endOf(TopicPartition partition) {
-        return ends.computeIfAbsent(
-                partition,
-                any -> client.spanOfOffsets(partition)
-                        .handle((span, error) -> error != null || span.possiblyStale()
-                                ? OptionalLong.empty()
-                                : OptionalLong.of(span.end().nextOffset())));
-    }
-
-    private Stream<GroupLag> lagsOf(Name group, Bookmarks saved) {
-        return saved.byPartition().entrySet().stream()
-                .sorted(Map.Entry.comparingByKey(
-                        Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition)))
-                .map(at -> new GroupLag(
-                        group.app,
-                        group.name,
-                        at.getKey(),
-                        at.getValue().nextOffset(),
-                        endOf(at.getKey()).join()));
-    }
+    
 }

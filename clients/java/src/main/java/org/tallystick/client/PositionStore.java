@@ -70,39 +70,30 @@ public final class PositionStore implements AutoCloseable {
     private final Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel;
     private volatile long renewalMillis = Retention.DEFAULT.millis() / RENEWALS_PER_RETENTION;
 
-    private PositionStore(
-            TallyClient client,
-            AppId app,
-            String name,
-            Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel) {
+    private PositionStore(TallyClient client, FirstLevelPositions firstLevel, AppId app, String name) {
         this.client = client;
         this.name = name;
         this.register = new Register(client, app, name, Register.Kind.APP_WIDE);
-        this.ofFirstLevel = ofFirstLevel;
+        this.ofFirstLevel = () -> firstLevel.in(app, name);
     }
 
     /** Where the native reader of that name saves. */
     public static PositionStore ofReader(TallyClient client, String group) {
         return new PositionStore(
                 client,
-                client.app(),
-                FirstLevelPositions.READER_PREFIX + group,
-                () -> client.firstLevelPositions.ofReader(group));
+                client.firstLevelPositions, client.app(), FirstLevelPositions.READER_PREFIX + group);
     }
 
     /** Where the Kafka consumer groups with that {@link GroupTable#indexOf index} commit. */
     public static PositionStore ofKafkaGroups(TallyClient client, int index) {
         return new PositionStore(
                 client,
-                client.app(),
-                FirstLevelPositions.TABLE_PREFIX + index,
-                () -> client.firstLevelPositions.ofKafkaGroups(index));
+                client.firstLevelPositions, client.app(), FirstLevelPositions.TABLE_PREFIX + index);
     }
 
-    /** Any app's of the client's member, by its register's name. It lacks what was last saved at level 1, under that app's own keys. */
-    static CompletableFuture<GroupTable> positionsOf(TallyClient client, AppId app, String name) {
-        return new PositionStore(client, app, name, () -> CompletableFuture.completedFuture(Optional.empty()))
-                .readPositions();
+    /** Any app's of the client's member, by its register's name. */
+    static CompletableFuture<GroupTable> positionsOf(TallyClient client, FirstLevelPositions firstLevel, AppId app, String name) {
+        return new PositionStore(client, firstLevel, app, name).readPositions();
     }
 
     /** As a quorum can prove it. */

@@ -62,6 +62,7 @@ public final class Register implements AutoCloseable {
     private @Nullable Publisher publisher;
     private byte @Nullable [] next;
     private boolean isWriting;
+private int closings;
 
     /** The version whose write the publisher will name as the one before its own, if that is known. */
     private volatile @Nullable Version followed;
@@ -171,7 +172,8 @@ public final class Register implements AutoCloseable {
 
     /** Like {@link #read}, but no earlier process can write after it, at the price of a write. A process that goes on from the value calls this before its own writes. */
     public CompletableFuture<Optional<byte[]>> takeOver() {
-        return foundOrCreated().thenCompose(found -> takeOver(publisher())).whenComplete((value, error) -> {
+        Supplier<Publisher> writer = publisherUntilClosed();
+return foundOrCreated().thenCompose(found -> takeOver(writer.get())).whenComplete((value, error) -> {
             if (error != null) {
                 close();
             }
@@ -227,7 +229,9 @@ public final class Register implements AutoCloseable {
     private void writeNext() {
         byte[] value;
         List<CompletableFuture<Void>> waiting;
-        synchronized (this) {
+Supplier<Publisher> writer;
+synchronized (this) {
+writer = publisherUntilClosed();
             value = next;
             waiting = List.copyOf(awaitingNext);
             next = null;
@@ -235,14 +239,13 @@ public final class Register implements AutoCloseable {
             isWriting = value != null;
         }
         if (value != null) {
-            foundOrCreated().thenCompose(found -> send(publisher(), value)).whenComplete((receipt, error) -> {
+            foundOrCreated().thenCompose(found -> send(writer.get(), value)).whenComplete((receipt, error) -> {
                 if (error == null) {
                     waiting.forEach(written -> written.complete(null));
                 } else {
                     // It may have been fenced. Values that piled up meanwhile fail too, because writing one
                     // would take the register back before the caller has heard of the other process.
-                    close();
-                    takePiledUp().forEach(written -> written.completeExceptionally(error));
+                    close(error);
                     waiting.forEach(written -> written.completeExceptionally(error));
                 }
                 writeNext();
@@ -320,11 +323,11 @@ public final class Register implements AutoCloseable {
 
     /** The cheapest way to see whether there is a later version. */
     public CompletableFuture<Long> countWrites() {
-        return partition().thenCompose(this::countWritesIn);
+        Supplier<Publisher> counter = publisherUntilClosed();
+return partition().thenCompose(partition -> countWritesIn(partition, counter.get()));
     }
 
-    private CompletableFuture<Long> countWritesIn(TopicPartition partition) {
-        Publisher counter = publisher();
+    private CompletableFuture<Long> countWritesIn(TopicPartition partition, Publisher counter) {
         counting.incrementAndGet();
         return counter.nextSequence(partition).whenComplete((writes, error) -> {
             followed = null;
@@ -341,10 +344,11 @@ public final class Register implements AutoCloseable {
         // Without the mark, another writer's message with the same value would pass for this one.
         var marked = new Content(
                 key, value.clone(), List.of(Header.of("write", UUID.randomUUID().toString())), null);
-        boolean isFollowed = counting.get() == 0 && (expected.equals(followed) || expected.equals(written));
+        Supplier<Publisher> writer = publisherUntilClosed();
+boolean isFollowed = counting.get() == 0 && (expected.equals(followed) || expected.equals(written));
         return (isFollowed ? partition() : requireNotLost(expected).thenCompose(any -> partition()))
                 .thenCompose(partition ->
-                        publisher().send(new OutgoingMessage(topic, partition.partition(), expected.writes(), marked)))
+                        writer.get().send(new OutgoingMessage(topic, partition.partition(), expected.writes(), marked)))
                 .thenApply(receipt -> {
                     Version own = versionOf(receipt);
                     written = own;
@@ -399,6 +403,23 @@ public final class Register implements AutoCloseable {
                 receipt.publisher().app(), receipt.proof().authorship().issuerSignature());
     }
 
+    /** Work from before {@link #close} must not open a publisher, whose new session would overtake the process that has fenced the last. */
+    private synchronized Supplier<Publisher> publisherUntilClosed() {
+        int closingsThen = closings;
+        return () -> {
+            synchronized (this) {
+                if (closings != closingsThen) {
+                    throw closedFirst();
+                }
+                return publisher();
+            }
+        };
+    }
+
+    private ClientException closedFirst() {
+        return new ClientException(Failure.CLOSED, "The register '" + name + "' was closed before this was sent.");
+    }
+
     synchronized Publisher publisher() {
         if (publisher == null) {
             publisher = client.newPublisher(PublisherOptions.DEFAULT
@@ -408,11 +429,18 @@ public final class Register implements AutoCloseable {
         return publisher;
     }
 
-    /** Does not wait for writes. */
+    /** Does not wait for writes, and fails those that are not confirmed. */
     @Override
     public void close() {
+        close(closedFirst());
+    }
+
+    private void close(Throwable why) {
         Publisher open;
+        List<CompletableFuture<Void>> piledUp;
         synchronized (this) {
+            closings++;
+            piledUp = takePiledUp();
             open = publisher;
             publisher = null;
             followed = null;
@@ -421,5 +449,6 @@ public final class Register implements AutoCloseable {
         if (open != null) {
             open.abort();
         }
+piledUp.forEach(written -> written.completeExceptionally(why));
     }
 }

@@ -70,6 +70,9 @@ public final class SavedPositions implements AutoCloseable {
     private boolean hasTimer;
     private boolean isClosed;
 
+    /** A write that was asked for before the last of these could overtake those of the reader's successor. */
+    private int closings;
+
     /** @param sharing null for a lone reader */
     SavedPositions(TallyClient client, String group, Consumer<PositionWarning> onWarning, @Nullable Sharing sharing) {
         this.client = client;
@@ -102,9 +105,10 @@ public final class SavedPositions implements AutoCloseable {
      */
     public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
         reopen();
+        Runnable requireOpen = untilClosed();
         return client.confirmLayout(topic).thenCompose(whole -> {
             List<TopicPartition> partitions = partitionsOf(whole);
-            return takeUp(whole, partitions, otherwise)
+            return takeUp(whole, partitions, otherwise, requireOpen)
                     .thenCompose(stored -> StartFinder.forAll(
                                     partitions, partition -> subscriber.seek(partition, stored.startIn(partition)))
                             .thenCompose(sought -> subscriber.follow(whole, stored::startIn)));
@@ -115,6 +119,22 @@ public final class SavedPositions implements AutoCloseable {
         isClosed = false;
     }
 
+    /** Returns a check that throws once they have been closed after this call. A write runs it when it has read what it would replace. */
+    private synchronized Runnable untilClosed() {
+        int closingsThen = closings;
+        return () -> {
+            synchronized (this) {
+                if (closings != closingsThen) {
+                    throw closedFirst();
+                }
+            }
+        };
+    }
+
+    private ClientException closedFirst() {
+        return new ClientException(Failure.CLOSED, "The positions of '" + group + "' were closed before this was saved.");
+    }
+
     private static List<TopicPartition> partitionsOf(TopicLayout topic) {
         return IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
@@ -123,6 +143,7 @@ public final class SavedPositions implements AutoCloseable {
 
     /** Sees to it that every partition has a position, so that one which waits for its first holder skips nothing. */
     CompletableFuture<?> begin(Topic topic, Start otherwise) {
+Runnable requireOpen = untilClosed();
         return client.confirmLayout(topic)
                 .thenCompose(whole -> read().thenCompose(found -> {
                     List<TopicPartition> partitions = partitionsOf(whole);
@@ -130,7 +151,7 @@ public final class SavedPositions implements AutoCloseable {
                             .prepare(found, whole, partitions, otherwise)
                             .thenCompose(starts -> starts.located().isEmpty()
                                     ? CompletableFuture.completedFuture(found)
-                                    : inTurn(() -> writeStarts(whole, partitions, starts)));
+                                    : inTurn(() -> writeStarts(whole, partitions, starts, requireOpen)));
                 }));
     }
 
@@ -139,19 +160,21 @@ public final class SavedPositions implements AutoCloseable {
      * is among them or finds that it has been overtaken.
      */
     CompletableFuture<GroupPositions> takeUp(TopicLayout topic, List<TopicPartition> partitions, Start otherwise) {
+        return takeUp(topic, partitions, otherwise, untilClosed());
+    }
+
+    private CompletableFuture<GroupPositions> takeUp(TopicLayout topic, List<TopicPartition> partitions, Start otherwise, Runnable requireOpen) {
         return read().thenCompose(found -> startFinder.prepare(found, topic, partitions, otherwise))
-                .thenCompose(starts -> inTurn(() -> writeStarts(topic, partitions, starts)))
+                .thenCompose(starts -> inTurn(() -> writeStarts(topic, partitions, starts, requireOpen)))
                 .thenCompose(stored -> startFinder.report(stored, partitions).thenApply(told -> stored));
     }
 
     private CompletableFuture<GroupPositions> writeStarts(
-            TopicLayout topic, List<TopicPartition> partitions, Starts starts) {
+            TopicLayout topic, List<TopicPartition> partitions, Starts starts, Runnable requireOpen) {
         // A commit may cross this write, so the next save reads both tables again.
         takeHeld();
         return commits.readPositions()
-                .thenCompose(committed -> own.takeOver(saved -> positionsIn(committed, saved)
-                                .afterResume(topic, partitions, starts)
-                                .orElseThrow(SavedPositions::tooLarge))
+                .thenCompose(committed -> own.takeOver(saved -> { requireOpen.run(); return positionsIn(committed, saved).afterResume(topic, partitions, starts).orElseThrow(SavedPositions::tooLarge); })
                         .thenApply(written -> {
                             GroupPositions stored = positionsIn(committed, written);
                             fence.onResumed(partitions, stored);
@@ -219,14 +242,16 @@ public final class SavedPositions implements AutoCloseable {
     private CompletableFuture<Void> savePiledUp() {
         Map<TopicPartition, Bookmark> newer;
         List<CompletableFuture<Void>> waiting;
-        synchronized (this) {
+Runnable requireOpen;
+synchronized (this) {
+requireOpen = untilClosed();
             newer = Map.copyOf(unsaved);
             waiting = takePiledUp();
         }
         if (waiting.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.completedFuture(newer).thenCompose(this::write).whenComplete((written, error) -> {
+        return CompletableFuture.completedFuture(newer).thenCompose(all -> write(all, requireOpen)).whenComplete((written, error) -> {
             if (error == null) {
                 waiting.forEach(saved -> saved.complete(null));
                 return;
@@ -248,10 +273,10 @@ public final class SavedPositions implements AutoCloseable {
         return piledUp;
     }
 
-    private CompletableFuture<Void> write(Map<TopicPartition, Bookmark> newer) {
+    private CompletableFuture<Void> write(Map<TopicPartition, Bookmark> newer, Runnable requireOpen) {
         boolean wasSoleWriter = isSoleWriter;
         BiFunction<GroupTable, StoredTable, GroupTable> change =
-                (committed, saved) -> afterSave(committed, saved, newer, wasSoleWriter);
+                (committed, saved) -> { requireOpen.run(); return afterSave(committed, saved, newer, wasSoleWriter); };
         return onTopOfHeld(last -> change.apply(GroupTable.EMPTY, last), () -> readAndWrite(change))
                 .thenAccept(written -> {
                     fence.onSaved(newer, positionsIn(GroupTable.EMPTY, written));
@@ -357,15 +382,19 @@ public final class SavedPositions implements AutoCloseable {
         return onTopOfHeld(StoredTable::table, own::renewForItsWriter).thenAccept(this::keepFromExpiring);
     }
 
-    /** Does not wait for saves. */
+    /** Does not wait for saves, and fails those that are not confirmed. None of them can undo a save that is made after this. */
     @Override
     public void close() {
+        List<CompletableFuture<Void>> piledUp;
         synchronized (this) {
+            closings++;
+            piledUp = takePiledUp();
             held = null;
             latest = null;
             isSoleWriter = false;
             isClosed = true;
         }
         own.close();
+piledUp.forEach(saved -> saved.completeExceptionally(closedFirst()));
     }
 }

@@ -95,20 +95,31 @@ final class StartFinder {
         var unfounded = new ConcurrentHashMap<TopicPartition, Bookmark>();
         return forAll(
                         partitions.stream().filter(positions::isBareCommit).toList(),
-                        partition -> client.spanOfOffsets(partition).thenAccept(span -> {
+                        partition -> {
                             Bookmark commit = Objects.requireNonNull(positions.in(partition));
-                            if (commit.nextOffset() <= span.end().nextOffset()) {
-                                return;
-                            }
-                            if (span.possiblyStale()) {
-                                throw new ClientException(
-                                        Failure.UNAVAILABLE,
-                                        "Too few members answered to show that " + partition
-                                                + " has reached the group's offset. Check their status, then try again.");
-                            }
-                            unfounded.put(partition, commit);
-                        }))
+                            return isInTheLog(partition, commit.nextOffset(), positions.factsOf(partition).recovery())
+                                    .thenAccept(isIn -> {
+                                        if (!isIn) {
+                                            unfounded.put(partition, commit);
+                                        }
+                                    });
+                        })
                 .thenApply(checked -> unfounded);
+    }
+
+    private CompletableFuture<Boolean> isInTheLog(TopicPartition partition, long offset, int recovery) {
+        return client.spanOfOffsets(partition).thenCompose(span -> {
+            boolean isReached = offset <= span.end().nextOffset();
+            if (!isReached && span.possiblyStale()) {
+                throw new ClientException(
+                        Failure.UNAVAILABLE,
+                        "Too few members answered to show that " + partition
+                                + " has reached the group's offset. Check their status, then try again.");
+            }
+            return isReached && recovery != CommitFacts.UNKNOWN_RECOVERY
+                    ? client.keptUpTo(partition, offset, recovery).thenApply(kept -> kept == offset)
+                    : CompletableFuture.completedFuture(isReached);
+        });
     }
 
     private CompletableFuture<Map<TopicPartition, Bookmark>> locate(List<TopicPartition> partitions, Start start) {

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.model.QueryResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,8 +61,8 @@ public final class TallyClient implements AutoCloseable {
     /** Its publishers and subscribers, to be told when it closes. */
     private final Set<Runnable> closers = ConcurrentHashMap.newKeySet(2);
 
-    final FirstLevelRegisters firstLevelRegisters = new FirstLevelRegisters(this);
-    final FirstLevelPositions firstLevelPositions = new FirstLevelPositions(this);
+    final FirstLevelRegisters firstLevelRegisters = new FirstLevelRegisters(this, false);
+    final FirstLevelPositions firstLevelPositions = new FirstLevelPositions(this, firstLevelRegisters);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
@@ -220,6 +221,19 @@ public final class TallyClient implements AutoCloseable {
     /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */
     public CompletableFuture<Long> offsetAt(TopicPartition partition, long timeMillis) {
         return call(() -> driver.engine.queries().offsetAt(partition, timeMillis));
+    }
+
+    /** The number of the last recovery of the group of nodes that hosts the partition, or 0 if it has had none. */
+    public CompletableFuture<QueryResult<Integer>> lastRecoveryOf(TopicPartition partition) {
+        return call(() -> driver.engine.queries().lastRecoveryOf(partition));
+    }
+
+    /**
+     * Where to go on from a bare offset that was reached while {@code recovery} was the last. That is the same offset, unless the members
+     * that answer show that a later recovery may have given up messages below it.
+     */
+    public CompletableFuture<Long> keptUpTo(TopicPartition partition, long offset, long recovery) {
+        return call(() -> driver.engine.queries().keptUpTo(partition, offset, recovery));
     }
 
     CompletableFuture<LogQueries.LastWrite> lastWriteOf(TopicPartition partition, PublisherId publisher) {

@@ -101,4 +101,19 @@ class GroupTableTest {
                 .allMatch(reason -> positions.hasRecentLoss(reason, day(129)))
                 .noneMatch(reason -> positions.hasRecentLoss(reason, day(131)));
     }
+
+    @Test
+    void aDeletedGroupGivesAllItsRoomBack() {
+        commit("billing", ORDERS, 1, 100);
+        for (int run = 0; run < 5000; run++) {
+            String group = "r".repeat(250) + run;
+            assertThat(commit(group, ORDERS, 1, 100)).as("run %d", run).isTrue();
+            table = new GroupPositions(group, table, GroupTable.EMPTY)
+                    .afterCommit(Map.of(ORDERS, Optional.empty()), day(100))
+                    .orElseThrow();
+        }
+
+        assertThat(table.groups()).containsExactly("billing");
+        assertThat(table.lostAtMillis()).isZero();
+    }
 }

@@ -1,5 +1,8 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.client.model.QueryResult;
+import org.tallystick.ledger.proof.KeptHead;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +54,7 @@ public final class LogQueries {
     private final Routes routes;
     private final TopicDirectory topics;
     private final SharedRounds<Place, Extent> extents = new SharedRounds<>(this::askForExtent);
+private final SharedRounds<Integer, KnownRecovery> recoveries = new SharedRounds<>(this::askForRecoveries);
 
     LogQueries(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, TopicDirectory topics) {
         this.scheduler = scheduler;
@@ -234,7 +238,7 @@ public final class LogQueries {
                         // so.
                         throw tooFew(place);
                     }
-                    var search = new TimeSearch(place, timeMillis, extent);
+                    var search = new BatchSearch(place, batch -> batch.header().timeMillis() < timeMillis, extent);
                     if (search.low == search.high || span.end().batch().timeMillis() < timeMillis) {
                         return CompletableFuture.completedFuture(search.high);
                     }
@@ -252,17 +256,56 @@ public final class LogQueries {
                 }));
     }
 
-    /** A binary search. An honest member's claim and a look at the message before it settle it at once. */
-    private final class TimeSearch {
-        private final Place place;
-        private final long timeMillis;
+    /** The number of a group's last recovery, or 0 if it has had none. */
+    public CompletableFuture<QueryResult<Integer>> lastRecoveryOf(TopicPartition name) {
+        return in(name, this::recoveries).thenApply(known -> new QueryResult<>(known.number(), !known.isSure()));
+    }
+
+    private CompletableFuture<KnownRecovery> recoveries(Place place) {
+        return recoveries.ask(place.group());
+    }
+
+    private CompletableFuture<KnownRecovery> askForRecoveries(int group) {
+        var known = new KnownRecovery(trusted, group);
+        var answered = new CompletableFuture<KnownRecovery>();
+        QuorumQuery.askForLastRecovery(routes.main(group), known, stated -> {
+            known.conclude(stated);
+            answered.complete(known);
+        });
+        return answered;
+    }
+
+    /** The offset up to which the log is surely still what a reader saw that came to {@code offset} between that recovery and the next. */
+    public CompletableFuture<Long> keptUpTo(TopicPartition name, long offset, long recovery) {
+        return in(name, place -> recoveries(place).thenCompose(known -> {
+            KeptHead kept = known.keptOf(place.partition());
+            if (kept == null || kept.recovery() <= recovery) {
+                return CompletableFuture.completedFuture(offset);
+            }
+            long height = kept.heightKeptOf(recovery);
+            return extent(place)
+                    .thenCompose(extent -> new BatchSearch(place, batch -> batch.header().height() <= height, extent)
+                            .narrow(Optional.empty(), true)
+                            .thenApply(end -> {
+                                if (end < offset && end == extent.span().end().nextOffset() && extent.span().possiblyStale()) {
+                                    throw tooFew(place);
+                                }
+                                return Math.min(offset, end);
+                            }));
+        }));
+    }
+
+    /** A binary search for the first message beyond the earlier batches. An honest member's claim and a look at the message before it settle it at once. */
+    private final class BatchSearch {
+private final Place place;
+private final Predicate<Batch> isEarlier;
         private final ProvenHead heads;
         private long low;
         private long high;
 
-        TimeSearch(Place place, long timeMillis, Extent extent) {
-            this.place = place;
-            this.timeMillis = timeMillis;
+        BatchSearch(Place place, Predicate<Batch> isEarlier, Extent extent) {
+this.place = place;
+this.isEarlier = isEarlier;
             this.heads = extent.heads();
             this.low = extent.span().start().nextOffset();
             this.high = extent.span().end().nextOffset();
@@ -270,7 +313,7 @@ public final class LogQueries {
 
         CompletableFuture<Long> narrow(Optional<VerifiedRange> seen, boolean isClaim) {
             for (Batch batch : seen.map(VerifiedRange::batches).orElse(List.of())) {
-                if (batch.header().timeMillis() < timeMillis) {
+                if (isEarlier.test(batch)) {
                     low = Math.max(low, batch.header().nextOffset());
                 } else {
                     high = Math.min(high, batch.header().firstOffset());

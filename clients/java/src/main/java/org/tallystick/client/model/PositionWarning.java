@@ -12,7 +12,7 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
         EXPIRED,
         /** A key that has since been revoked saved their positions last, or could have changed or cleared them afterwards. */
         REVOKED_KEY,
-        /** The offsets that Kafka's clients have committed there lie beyond the end of the log. */
+        /** The offsets that Kafka's clients have committed there lie beyond the end of the log, or among messages that a recovery has lost. */
         NOT_IN_THE_LOG
     }
 
@@ -36,7 +36,7 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
                         + " revoked. If that key was stolen, the thief may have cleared it, or moved it past unread messages."
                         + " Compare it with what the app has processed.";
             case NOT_IN_THE_LOG ->
-                "The offset that was committed in " + names + " lies beyond the end of the log."
+                "The offset that was committed in " + names + " lies beyond the end of the log, or a recovery has lost messages before it."
                         + " Going on from it would skip the messages below it.";
         };
     }

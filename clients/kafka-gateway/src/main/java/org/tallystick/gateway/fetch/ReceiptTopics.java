@@ -1,5 +1,6 @@
 package org.tallystick.gateway.fetch;
 
+import org.tallystick.client.LagMeter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,7 +17,7 @@ import org.tallystick.ledger.governance.Right;
 
 /** Every topic has a twin that exists only in the gateway. Its value at each offset is that message's receipt. */
 public final class ReceiptTopics {
-    private static final String PREFIX = "__receipts.";
+    private static final String PREFIX = LagMeter.RECEIPTS_PREFIX;
 
     private ReceiptTopics() {}
 

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.groups;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +55,7 @@ final class ConsumerGroup {
     private String protocol = "";
     private long notBeforeMillis;
     private long stateSinceMillis;
+private boolean hasLeaderReturned;
 
     ConsumerGroup() {
         this(new AwaitedConsumers());
@@ -68,6 +71,27 @@ final class ConsumerGroup {
 
     State state() {
         return state;
+    }
+
+    /** As tools are to see it. Consumers that have yet to come over from the last gateway are still in the group. */
+    State shownState() {
+        return state == State.EMPTY && !awaited.isEmpty() ? State.JOINING : state;
+    }
+
+    /** Empty unless its leader has come back to an assignment that it did not make, and so will not notice that a topic has outgrown it. */
+    Set<String> unwatchedTopics() {
+        return hasLeaderReturned && state == State.STABLE
+                ? consumers.values().stream().flatMap(consumer -> consumer.assignedCounts().keySet().stream()).collect(Collectors.toSet())
+                : Set.of();
+    }
+
+    /** Call it for the {@link #unwatchedTopics}. */
+    void onPartitionCount(String topic, int count, long nowMillis) {
+        if (hasLeaderReturned
+                && state == State.STABLE
+                && consumers.values().stream().allMatch(consumer -> consumer.assignedCounts().getOrDefault(topic, 0) < count)) {
+            rebalance(nowMillis);
+        }
     }
 
     String protocolType() {
@@ -130,6 +154,7 @@ final class ConsumerGroup {
                 .setProtocolName(protocol)
                 .setLeader(leader().id);
         boolean isLeader = earlier.equals(leader());
+hasLeaderReturned |= isLeader;
         consumer.assignment = earlier.assignment;
         consumer.heardAtMillis = nowMillis;
         consumers.remove(earlier.id);
@@ -231,6 +256,7 @@ final class ConsumerGroup {
 
     private void beginGeneration(long nowMillis) {
         generation++;
+hasLeaderReturned = false;
         state = State.SYNCING;
         stateSinceMillis = nowMillis;
         GroupConsumer leader = leader();
@@ -335,7 +361,7 @@ final class ConsumerGroup {
 
     DescribedGroup describe() {
         return new DescribedGroup()
-                .setGroupState(state.inKafka)
+                .setGroupState(shownState().inKafka)
                 .setProtocolType(protocolType())
                 .setProtocolData(state == State.STABLE ? protocol : "")
                 .setMembers(consumers.values().stream()

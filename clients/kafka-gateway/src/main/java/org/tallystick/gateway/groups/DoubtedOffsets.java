@@ -1,5 +1,11 @@
 package org.tallystick.gateway.groups;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import org.tallystick.client.CommitFacts;
+import java.util.stream.Collectors;
+import org.tallystick.ledger.roster.Names;
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,20 +32,27 @@ import org.tallystick.ledger.governance.Right;
 final class DoubtedOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
-    private static final String ADDED_NOTE =
+    private static final String LOST_NOTE = "Not committed. A recovery has lost the records from here to the committed offset.";
+private static final String ADDED_NOTE =
             "Not committed. The partition was added to the topic, so this is the start.";
 
     private final GatewayApp app;
-    private final String group;
+    private final LastRecoveries recoveries;
+private final GivenStarts given;
+private final String group;
     private final GroupPositions positions;
     private final Bookmarks saved;
+private final Set<String> begunTopics;
     private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
 
-    DoubtedOffsets(GatewayApp app, String group, GroupPositions positions) {
+    DoubtedOffsets(GatewayApp app, LastRecoveries recoveries, GivenStarts given, String group, GroupPositions positions) {
+this.recoveries = recoveries;
+this.given = given;
         this.app = app;
         this.group = group;
         this.positions = positions;
         this.saved = positions.bookmarks();
+this.begunTopics = saved.byPartition().keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
     }
 
     /** Where a consumer goes on in these partitions. */
@@ -49,7 +62,32 @@ final class DoubtedOffsets {
                 .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
-                .thenApply(_ -> saved.with(starts));
+                .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
+.thenApply(_ -> saved.with(starts));
+    }
+
+    /** After a loss, new records take the offsets of those that the group had read. */
+    private CompletableFuture<Void> setBackIfLost(TopicPartition asked) {
+        Bookmark stored = saved.byPartition().get(asked);
+        long recovery = positions.recoveryOf(asked);
+        if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return unlessUnreadable(recoveries.of(asked).thenCompose(last -> last.number() <= recovery
+                ? CompletableFuture.completedFuture(null)
+                : partitionOf(asked)
+                        .thenCompose(partition -> app.client().keptUpTo(partition, stored.nextOffset(), recovery))
+                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
+    }
+
+    private void setBack(TopicPartition asked, long committed, long kept, int recovery) {
+        if (kept < committed) {
+            LOG.warn(
+                    "The group {} of {} had come to offset {} in {}, but a recovery has lost the records from {} on. It goes on there.",
+                    group, app.name(), committed, asked, kept);
+            starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
+            given.onSetBack(group, asked, recovery);
+        }
     }
 
     /** An expired offset would send the consumer to the end, past a backlog that waits beyond the group's true offset. */
@@ -75,14 +113,24 @@ final class DoubtedOffsets {
 
     /** With {@code auto.offset.reset=latest}, a consumer would skip what came to a new partition before it heard of that. */
     private CompletableFuture<Void> startIfAdded(TopicPartition asked) {
-        if (saved.byPartition().isEmpty() || saved.byPartition().containsKey(asked)) {
+        if (saved.byPartition().containsKey(asked) || !Names.isValid(Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())))) {
             return CompletableFuture.completedFuture(null);
         }
-        return unlessUnreadable(app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+        return unlessUnreadable(partitionOf(asked)
                 .thenCompose(partition -> app.topic(partition.topic()))
-                .thenCompose(topic -> positions.isAddedSince(asked.topic(), topic, asked.partition())
-                        ? startOf(asked).thenAccept(start -> starts.put(asked, new Bookmark(start, null, ADDED_NOTE)))
-                        : CompletableFuture.completedFuture(null)));
+                .thenCompose(topic -> {
+                    if (!begunTopics.contains(asked.topic())) {
+                        given.onFirstStart(group, asked.topic(), topic.partitionCount());
+                    }
+                    return positions.isAddedSince(asked.topic(), topic, asked.partition())
+                            ? startOfAdded(asked).thenAccept(start -> starts.put(asked, new Bookmark(start, null, ADDED_NOTE)))
+                            : CompletableFuture.completedFuture(null);
+                }));
+    }
+
+    /** The group's true position there is 0, so that will do while the partition's nodes are down and cannot say what has expired. */
+    private CompletableFuture<Long> startOfAdded(TopicPartition asked) {
+        return recoveries.of(asked).thenCompose(last -> last.isConfirmed() ? startOf(asked) : startOf(asked).exceptionally(_ -> 0L).completeOnTimeout(0L, LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS));
     }
 
     private static CompletableFuture<Void> unlessUnreadable(CompletableFuture<Void> step) {
@@ -109,9 +157,12 @@ final class DoubtedOffsets {
         });
     }
 
+    private CompletableFuture<TopicPartition> partitionOf(TopicPartition asked) {
+        return Futures.attempt(() -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ));
+    }
+
     private CompletableFuture<Long> startOf(TopicPartition asked) {
-        return Futures.attempt(
-                        () -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ))
+        return partitionOf(asked)
                 .thenCompose(app.client()::spanOfOffsets)
                 .thenApply(span -> span.start().nextOffset());
     }

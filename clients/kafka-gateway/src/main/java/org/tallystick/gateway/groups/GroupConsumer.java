@@ -1,5 +1,7 @@
 package org.tallystick.gateway.groups;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -104,6 +106,22 @@ final class GroupConsumer {
                     && topics(protocol).equals(other.topics(protocol));
         } catch (MalformedException e) {
             return false;
+        }
+    }
+
+    /** By topic, one more than the highest partition that it is assigned. Empty if the assignment is not a consumer's. */
+    Map<String, Integer> assignedCounts() {
+        var counts = new HashMap<String, Integer>();
+        try {
+            var in = new ByteReader(assignment);
+            in.skip(Short.BYTES);
+            for (int topics = in.u32(); topics > 0; topics--) {
+                String topic = in.string(Short.MAX_VALUE);
+                in.list(in.remaining(), ByteReader::u32).forEach(index -> counts.merge(topic, index + 1, Math::max));
+            }
+            return counts;
+        } catch (MalformedException e) {
+            return Map.of();
         }
     }
 

@@ -141,6 +141,14 @@ public final class GroupCoordinator {
         if (++tickCount % TICKS_PER_RENEWAL_CHECK == 0 && claim.isValid()) {
             groups.keySet().forEach(offsetStore::noteUseOf);
             offsetStore.renewIfDue();
+            groups.values().forEach(this::watchForGrowth);
+        }
+    }
+
+    private void watchForGrowth(ConsumerGroup group) {
+        for (String name : group.unwatchedTopics()) {
+            var _ = app.topic(ReceiptTopics.topicBehind(name))
+                    .thenAcceptAsync(topic -> group.onPartitionCount(name, topic.partitionCount(), now()), thread);
         }
     }
 
@@ -328,7 +336,11 @@ public final class GroupCoordinator {
             throw new CoordinatorLoadInProgressException("This app has too many active groups.");
         }
         return groups.computeIfAbsent(
-                name, _ -> new ConsumerGroup(awaited.getOrDefault(ConsumerTrace.hashOf(name), new AwaitedConsumers())));
+                name, this::unjoined);
+    }
+
+    private ConsumerGroup unjoined(String name) {
+        return new ConsumerGroup(awaited.getOrDefault(ConsumerTrace.hashOf(name), new AwaitedConsumers()));
     }
 
     private ApiMessage leave(LeaveGroupRequest request) {
@@ -372,10 +384,9 @@ public final class GroupCoordinator {
     }
 
     private CompletableFuture<DescribedGroup> describe(String name) {
-        DescribedGroup described = groups.getOrDefault(validName(name), new ConsumerGroup())
-                .describe()
-                .setGroupId(name);
-        return !described.members().isEmpty()
+        ConsumerGroup group = groups.getOrDefault(validName(name), unjoined(name));
+        DescribedGroup described = group.describe().setGroupId(name);
+        return group.shownState() != ConsumerGroup.State.EMPTY
                 ? CompletableFuture.completedFuture(described)
                 : offsetStore
                         .read(name)
@@ -385,8 +396,7 @@ public final class GroupCoordinator {
     }
 
     private CompletableFuture<DeletableGroupResult> delete(String name) {
-        boolean hasMembers = awaited.containsKey(ConsumerTrace.hashOf(name))
-                || groups.getOrDefault(name, new ConsumerGroup()).state() != ConsumerGroup.State.EMPTY;
+        boolean hasMembers = groups.getOrDefault(name, unjoined(name)).shownState() != ConsumerGroup.State.EMPTY;
         return Futures.attempt(() -> hasMembers
                         ? CompletableFuture.completedFuture(Errors.NON_EMPTY_GROUP)
                         : offsetStore
@@ -403,8 +413,8 @@ public final class GroupCoordinator {
                 .thenApplyAsync(
                         saved -> {
                             var all = new TreeMap<>(groups);
-                            all.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
-                            saved.forEach(name -> all.putIfAbsent(name, new ConsumerGroup()));
+                            all.values().removeIf(group -> group.shownState() == ConsumerGroup.State.EMPTY);
+                            saved.forEach(name -> all.computeIfAbsent(name, this::unjoined));
                             return new ListGroupsResponseData()
                                     .setGroups(all.entrySet().stream()
                                             .map(entry -> new ListedGroup()
@@ -412,7 +422,7 @@ public final class GroupCoordinator {
                                                     .setProtocolType(
                                                             entry.getValue().protocolType())
                                                     .setGroupState(
-                                                            entry.getValue().state().inKafka)
+                                                            entry.getValue().shownState().inKafka)
                                                     .setGroupType("Classic"))
                                             .filter(listed -> passes(filter.statesFilter(), listed.groupState())
                                                     && passes(filter.typesFilter(), listed.groupType()))

@@ -1,5 +1,9 @@
 package org.tallystick.gateway.groups;
 
+import org.tallystick.client.LagMeter;
+import org.tallystick.client.model.GroupLag;
+import org.tallystick.client.CommitFacts;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +43,9 @@ final class OffsetStore {
     private final GatewayApp app;
     private final Executor thread;
     private final List<TableWriter> tables;
+private final LastRecoveries recoveries;
+private final GivenStarts given = new GivenStarts();
+private final DeletedTopics deleted;
 
     /** For each group that has commits under way, when all of those have ended. */
     private final Map<String, CompletableFuture<?>> committing = new HashMap<>();
@@ -46,6 +53,8 @@ final class OffsetStore {
     OffsetStore(GatewayApp app, ServingClaim claim, Executor thread) {
         this.app = app;
         this.thread = thread;
+this.recoveries = new LastRecoveries(app);
+this.deleted = new DeletedTopics(app);
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))
                 .toList();
@@ -76,7 +85,7 @@ final class OffsetStore {
                 .thenComposeAsync(
                         positions -> {
                             noteUseOf(group);
-                            return forConsumers(new DoubtedOffsets(app, group, positions).resolve(partitions));
+                            return forConsumers(partitions.isEmpty() ? deleted.leaveOutOf(positions.bookmarks()) : new DoubtedOffsets(app, recoveries, given, group, positions).resolve(partitions));
                         },
                         thread);
     }
@@ -91,13 +100,19 @@ final class OffsetStore {
 
     /** An empty bookmark clears its partition. */
     CompletableFuture<Void> commit(String group, Map<TopicPartition, Optional<Bookmark>> bookmarks) {
-        return change(group, _ -> bookmarks);
+        var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
+        return change(
+                group,
+                Futures.forEach(bookmarks.keySet(), partition -> recoveries.of(partition).thenAccept(last -> lastRecoveries.put(partition, last.number())))
+                        .thenApply(_ -> lastRecoveries),
+                before -> deleted.alsoClearing(bookmarks, before));
     }
 
     /** Clears all its offsets, and tells whether it had any. */
     CompletableFuture<Boolean> delete(String group) {
         var cleared = new HashMap<TopicPartition, Optional<Bookmark>>();
-        return change(group, before -> {
+        given.onDeleted(group);
+return change(group, CompletableFuture.completedFuture(Map.of()), before -> {
                     before.byPartition().keySet().forEach(partition -> cleared.put(partition, Optional.empty()));
                     return cleared;
                 })
@@ -105,10 +120,11 @@ final class OffsetStore {
     }
 
     private CompletableFuture<Void> change(
-            String group, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
+            String group, CompletableFuture<Map<TopicPartition, Integer>> lastRecoveries, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
         var fence = new ReaderFence(app.client(), group, tableOf(group).read());
         CompletableFuture<Void> stored = tableOf(group)
-                .commit(group, fence.before(changes), changes)
+                .commit(group, fence.before(changes).thenCombine(lastRecoveries, (saved, _) -> saved), changes,
+ (partition, facts, isSameOffset) -> given.factsOf(group, partition, facts, isSameOffset, lastRecoveries.resultNow().getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY)))
                 .thenCompose(_ -> fence.requireNotCrossed());
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);
@@ -122,35 +138,19 @@ final class OffsetStore {
                 .thenApply(each -> each.stream().flatMap(Set::stream).toList()));
     }
 
-    /** By group, how many records lie beyond its committed offsets. A partition that cannot be read now does not count. */
+    /** By group, how many records lie beyond its committed offsets. A group is left out if that is not known of all its partitions. */
     CompletableFuture<Map<String, Long>> lags(int mostGroups) {
-        var ends = new HashMap<TopicPartition, CompletableFuture<Long>>();
+        var meter = new LagMeter(app.client(), deleted::unlessDeleted);
+        var lags = new ConcurrentHashMap<String, Long>();
         return names().thenComposeAsync(
                         names -> Futures.forEach(
                                 names.stream().sorted().limit(mostGroups).toList(),
                                 name -> tableOf(name)
                                         .read()
-                                        .thenComposeAsync(table -> lagOf(table.get(name), ends), thread)
-                                        .thenApply(lag -> Map.entry(name, lag))),
+                                        .thenCompose(table -> meter.ofCommits(app.id().name(), name, table))
+                                        .thenAccept(each -> GroupLag.total(each).ifPresent(lag -> lags.put(name, lag)))),
                         thread)
-                .thenApply(lags -> lags.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-    }
-
-    private CompletableFuture<Long> lagOf(Bookmarks committed, Map<TopicPartition, CompletableFuture<Long>> ends) {
-        return Futures.forEach(
-                        committed.byPartition().entrySet(),
-                        one -> ends.computeIfAbsent(one.getKey(), this::endOf)
-                                .thenApply(
-                                        end -> Math.max(0, end - one.getValue().nextOffset())))
-                .thenApply(lags -> lags.stream().mapToLong(Long::longValue).sum());
-    }
-
-    private CompletableFuture<Long> endOf(TopicPartition asked) {
-        return app.client()
-                .spanOfOffsets(new TopicPartition(
-                        Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())), asked.partition()))
-                .thenApply(span -> span.end().nextOffset())
-                .exceptionally(_ -> 0L);
+                .thenApply(_ -> lags);
     }
 
     private TableWriter tableOf(String group) {

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.groups;
 
+import java.util.function.Predicate;
+import org.tallystick.client.CommitFacts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,12 +40,18 @@ import org.tallystick.gateway.wire.KafkaErrors;
 final class TableWriter {
     private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
 
+    /** What to store beside one offset of a commit. */
+    interface FactSource {
+        CommitFacts of(TopicPartition partition, CommitFacts stored, boolean isSameOffset);
+    }
+
     /** @param changes by what the group has so far. An empty bookmark clears its partition */
     private record Commit(
             String group,
             CompletableFuture<GroupTable> savedNatively,
             Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
-            CompletableFuture<Void> done) {}
+            FactSource facts,
+CompletableFuture<Void> done) {}
 
     private final String app;
     private final PositionStore store;
@@ -154,8 +162,8 @@ final class TableWriter {
     CompletableFuture<Void> commit(
             String group,
             CompletableFuture<GroupTable> savedNatively,
-            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
-        var commit = new Commit(group, savedNatively, changes, new CompletableFuture<>());
+            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes, FactSource facts) {
+var commit = new Commit(group, savedNatively, changes, facts, new CompletableFuture<>());
         waiting.add(commit);
         writeWaiting();
         return commit.done;
@@ -225,7 +233,13 @@ final class TableWriter {
         }
         noteUseOf(commit.group);
         var before = new GroupPositions(commit.group, table, commit.savedNatively.resultNow());
-        Optional<GroupTable> after = before.afterCommit(commit.changes.apply(before.bookmarks()), timeMillis);
+        Bookmarks stored = before.bookmarks();
+        Map<TopicPartition, Optional<Bookmark>> changes = commit.changes.apply(stored);
+        Predicate<TopicPartition> isSameOffset = partition -> Optional.ofNullable(stored.byPartition().get(partition))
+                .map(Bookmark::nextOffset)
+                .equals(changes.getOrDefault(partition, Optional.empty()).map(Bookmark::nextOffset));
+        Optional<GroupTable> after = before.afterCommit(
+                changes, partition -> commit.facts.of(partition, before.factsOf(partition), isSameOffset.test(partition)), timeMillis);
         if (after.isEmpty()) {
             LOG.warn(
                     "The group {} of {} cannot commit: its offsets do not fit in the 1 MiB that it shares with an eighth of"

@@ -57,6 +57,11 @@ public final class KnownTopics {
         return firstConfirmations.containsKey(name);
     }
 
+    public boolean isKnownToExist(String name) {
+        Topic known = byName.get(name);
+        return known != null && !known.isDeleted();
+    }
+
     CompletableFuture<Topic> find(String name) {
         CompletableFuture<Boolean> known = firstConfirmations.get(name);
         return (known != null ? known : client.topic(name).thenCompose(this::add)).thenApply(_ -> byName.get(name));

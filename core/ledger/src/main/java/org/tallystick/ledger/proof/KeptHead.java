@@ -27,6 +27,17 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) {
         return !isBase && givesUp(since, height, hash, null);
     }
 
+    /** Up to this height, the log of recovery {@code since} is surely kept. It is 0 if a later recovery has passed over that one. */
+    public long heightKeptOf(long since) {
+        long height = Long.MAX_VALUE;
+        long number = recovery;
+        for (int i = 0; i < line.size() && number > since; i++) {
+            number = LeaderSchedule.recoveryOf(line.get(i).view());
+            height = Math.min(height, line.get(i).height());
+        }
+        return number == since ? height : 0;
+    }
+
     /** True if the certificate, or the anchor on which it rests, is of such a batch. */
     public boolean surelyGivesUp(QuorumProof certificate) {
         return Stream.of(certificate.leaf(), certificate.anchorLeaf())

@@ -1,5 +1,12 @@
 package org.tallystick.acceptance.client;
 
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.codec.ByteWriter;
+import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.tallystick.client.Register;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -262,5 +269,56 @@ class GroupSubscriberTest {
                 .flatMap(reader -> reader.got.stream())
                 .map(Message::text)
                 .toList();
+    }
+
+    /** The register is as sixteen killed subscribers leave it. */
+    @Test
+    void aGroupThatIsFullOfDeadSubscribersTakesANewOne() {
+        owner.createTopic("deserted", 1).join();
+        var entries = new ByteWriter().u8(1).u32(1).u32(16);
+        for (int dead = 1; dead <= 16; dead++) {
+            entries.i64(dead).i64(1).bytes(dead == 1 ? new byte[] {1} : new byte[0]);
+        }
+        try (var client = TallyClient.connect(exchange.folder().issue(0, "billing"), ClientOptions.DEFAULT)) {
+            Message beat;
+            try (var killed = new Reader("deserted"); var registers = client.newSubscriber()) {
+                pollUntil(() -> killed.partitionCount() == 1, () -> {}, killed);
+                registers.subscribe(Register.briefTopicOf(client.roster().memberName(0)), Start.earliest());
+                beat = Stream.generate(() -> registers.poll(Duration.ofSeconds(1)))
+                        .flatMap(List::stream)
+                        .filter(write -> Arrays.equals(write.key(), "subscribers/deserted/desk".getBytes(StandardCharsets.UTF_8)))
+                        .findFirst()
+                        .orElseThrow();
+            }
+            client.newPublisher(PublisherOptions.DEFAULT.withId(beat.publisher().instance(), PublisherId.APP_WIDE))
+                    .send(OutgoingMessage.of(beat.topic(), entries.toArray())
+                            .withKey(Objects.requireNonNull(beat.key()))
+                            .withPartition(beat.partition()))
+                    .join();
+        }
+
+        try (var newcomer = new Reader("deserted")) {
+            pollUntil(() -> newcomer.partitionCount() == 1, () -> {}, newcomer);
+
+            assertThat(newcomer.subscriber.partitions()).containsExactly(new TopicPartition("deserted", 0));
+        }
+    }
+
+    @Test
+    void aLoneReaderAndASharedGroupOfOneNameDoNotBothGoOn() {
+        Topic topic = owner.createTopic("contested", 1).join().topic();
+        try (var share = new Reader("contested");
+                var lone = share.client.newSubscriber();
+                var saved = share.client.savedPositions("desk")) {
+            pollUntil(() -> share.partitionCount() == 1, () -> {}, share);
+            saved.resume(lone, topic, Start.end()).join();
+            publish("contested", new ArrayList<>());
+            saved.save(List.of(lone.poll(Duration.ofSeconds(60)).getLast().positionAfter())).join();
+            Message again = share.subscriber.poll(Duration.ofSeconds(60)).getLast();
+
+            assertThatThrownBy(share.subscriber.save(List.of(again.positionAfter()))::join)
+                    .hasMessageContaining("Let one kind of reader use the name");
+            assertThatThrownBy(share::pollAndSave).hasMessageContaining("Let one kind of reader use the name");
+        }
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.client;
 
+import org.tallystick.client.Register;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -357,6 +358,47 @@ class SavedPositionsTest {
             assertThat(subscriber.poll(Duration.ofSeconds(60)))
                     .map(Message::text)
                     .containsExactly("pay 0");
+        }
+    }
+
+    @Test
+    void aSaveThatWasUnderWayAtCloseDoesNotUndoItsSuccessors() {
+        try (TallyClient slow = TallyClient.connect(profile, ClientOptions.DEFAULT);
+                TallyClient next = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            SavedPositions closed = slow.savedPositions("succeeded");
+            slow.disconnect();
+            CompletableFuture<Void> underWay = save(closed, FIRST, 10);
+            CompletableFuture<Void> piledUp = save(closed, FIRST, 11);
+            closed.close();
+            SavedPositions successor = next.savedPositions("succeeded");
+            save(successor, FIRST, 20).join();
+            slow.reconnect();
+
+            assertThat(List.of(succeeds(underWay), succeeds(piledUp))).containsOnly(false);
+            assertThat(successor.load().join().byPartition()).containsEntry(FIRST, new Bookmark(20, null, ""));
+        }
+    }
+
+    @Test
+    void norDoesAReplacedProcessWriteItsRegisterByClosingIt() {
+        try (TallyClient replaced = TallyClient.connect(profile, ClientOptions.DEFAULT);
+                TallyClient next = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Register its = replaced.register("count");
+            its.takeOver().join();
+            Register successor = next.register("count");
+            successor.takeOver().join();
+            successor.write(new byte[] {5}).join();
+            topicWith(1, "cue", replaced);
+            // On the client's thread, nothing of the write can happen before the register is closed.
+            var late = new CompletableFuture<CompletableFuture<Void>>();
+            replaced.newSubscriber(_ -> {
+                        late.complete(its.write(new byte[] {1}));
+                        its.close();
+                    })
+                    .subscribe("cue", Start.beginning());
+
+            assertThat(succeeds(late.join())).isFalse();
+            assertThat(successor.read().join().orElseThrow()).containsExactly(5);
         }
     }
 }

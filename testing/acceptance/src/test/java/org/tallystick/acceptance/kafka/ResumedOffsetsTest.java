@@ -1,5 +1,14 @@
 package org.tallystick.acceptance.kafka;
 
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.AppSet;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.SetAccess;
+import java.time.Duration;
+import org.apache.kafka.clients.admin.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.EOFException;
@@ -119,6 +128,107 @@ class ResumedOffsetsTest {
 
         try (var _ = gatewayOf(profile)) {
             assertThat(resumedOffset(ORDERS)).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void onlyAPartitionThatWasAddedAfterTheGroupBeganIsReadFromItsStart() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        client.growTopic(ORDERS.topic(), 2).join();
+        try (var _ = gatewayOf(profile)) {
+            assertThat(resumedOffset(ORDERS)).isEqualTo(-1);
+            client.growTopic(ORDERS.topic(), 3).join();
+            commit(ORDERS.topic());
+        }
+
+        try (var _ = gatewayOf(newKeys())) {
+            assertThat(resumedOffset(new TopicPartition(ORDERS.topic(), 1))).isEqualTo(-1);
+            assertThat(resumedOffset(new TopicPartition(ORDERS.topic(), 2))).isZero();
+        }
+    }
+
+    @Test
+    void aGroupsLagHasThePartitionsThatWereAddedWhileItStood() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile)) {
+            commit(ORDERS.topic());
+        }
+        client.growTopic(ORDERS.topic(), 2).join();
+        try (var publisher = client.newPublisher(PublisherOptions.DEFAULT)) {
+            publisher.send(OutgoingMessage.ofText(ORDERS.topic(), "unread").withPartition(1)).join();
+        }
+
+        assertThat(client.lags(Duration.ofHours(1))).map(lag -> lag.messages().orElseThrow()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aLagThatIsNotKnownIsNotShownAsZero() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        publish(3);
+        try (var gateway = gatewayOf(profile)) {
+            commit(ORDERS.topic());
+            enact(new SetAccess(ORDERS.topic(), Right.READ, AppSet.NOBODY));
+            GatewayRig.until("the right had ended", () -> client.spanOfOffsets(ORDERS).handle((_, error) -> error != null).join());
+
+            assertThat(gateway.metrics()).doesNotContain("lag_records{");
+        }
+    }
+
+    @Test
+    void offsetsEndWithTheirTopic() throws Exception {
+        try (var _ = gatewayOf(profile);
+                var admin = Admin.create(Map.of("bootstrap.servers", "127.0.0.1:" + port))) {
+            for (String topic : List.of("old", "new")) {
+                client.createTopic(topic, 1).join();
+                commit(topic);
+            }
+            enact(new DeleteTopic("old"));
+
+            assertThat(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata().get().keySet())
+                    .map(org.apache.kafka.common.TopicPartition::topic)
+                    .containsExactly("new");
+            assertThat(client.lags(Duration.ofHours(1))).map(lag -> lag.partition().topic()).containsExactly("new");
+            GatewayRig.until("a commit had freed their room", () -> {
+                commit("new");
+                return client.savedPositions(GROUP).load().join().byPartition().size() == 1;
+            });
+        }
+    }
+
+    @Test
+    void aStaticLeaderThatReturnsAfterAGrowthGetsTheNewPartition() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile)) {
+            assertThat(partitionsOfAStaticMember(1)).isOne();
+            client.growTopic(ORDERS.topic(), 2).join();
+
+            assertThat(partitionsOfAStaticMember(2)).isEqualTo(2);
+        }
+    }
+
+    private int partitionsOfAStaticMember(int awaited) {
+        try (var consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", "127.0.0.1:" + port, "group.id", GROUP, "group.instance.id", "one"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.subscribe(List.of(ORDERS.topic()));
+            for (int polls = 0; polls < 600 && consumer.assignment().size() < awaited; polls++) {
+                consumer.poll(Duration.ofMillis(100));
+            }
+            return consumer.assignment().size();
+        }
+    }
+
+    private void enact(Change change) {
+        Decision opened = client.governance().propose(exchange.folder().authority(0), "for the test", change).join();
+        for (int member = 1; member < 3; member++) {
+            client.governance().vote(exchange.folder().authority(member), opened.motion().digest(), true).join();
+        }
+    }
+
+    private void commit(String topic) {
+        try (var consumer = consumer()) {
+            consumer.commitSync(Map.of(new org.apache.kafka.common.TopicPartition(topic, 0), new OffsetAndMetadata(0)), GatewayRig.PATIENCE);
         }
     }
 

@@ -1,0 +1,54 @@
+package org.tallystick.gateway.groups;
+
+import org.tallystick.client.model.TopicPartition;
+import java.util.LinkedHashMap;
+import org.tallystick.client.CommitFacts;
+import java.util.Objects;
+/** What consumers were told when they asked for their offsets, kept for their groups' next commits. To forget it only has records read again. Thread-safe. */
+final class GivenStarts {
+    private static final int MAX_ENTRIES = 20_000;
+
+    private record InTopic(long group, String topic) {}
+
+    private record InPartition(long group, TopicPartition partition) {}
+
+    private final LinkedHashMap<InTopic, Integer> firstPartitionCounts = new LinkedHashMap<>();
+
+    /** The recovery for which a group has been set back. */
+    private final LinkedHashMap<InPartition, Integer> setBack = new LinkedHashMap<>();
+
+    synchronized void onFirstStart(String group, String topic, int partitionCount) {
+        firstPartitionCounts.putIfAbsent(new InTopic(ConsumerTrace.hashOf(group), topic), partitionCount);
+        bound(firstPartitionCounts);
+    }
+
+    synchronized void onSetBack(String group, TopicPartition partition, int recovery) {
+        setBack.put(new InPartition(ConsumerTrace.hashOf(group), partition), recovery);
+        bound(setBack);
+    }
+
+    private static void bound(LinkedHashMap<?, ?> entries) {
+        if (entries.size() > MAX_ENTRIES) {
+            entries.pollFirstEntry();
+        }
+    }
+
+    /** A group of that name may be founded again, after a growth. */
+    synchronized void onDeleted(String group) {
+        long hash = ConsumerTrace.hashOf(group);
+        firstPartitionCounts.keySet().removeIf(entry -> entry.group == hash);
+    }
+
+    /** A consumer that runs through a recovery goes on committing its old offset, which shows nothing of the new log. */
+    synchronized CommitFacts factsOf(String group, TopicPartition partition, CommitFacts stored, boolean isSameOffset, int lastRecovery) {
+        long hash = ConsumerTrace.hashOf(group);
+        boolean isRepeated = isSameOffset
+                && stored.recovery() != CommitFacts.UNKNOWN_RECOVERY
+                && !Objects.equals(setBack.get(new InPartition(hash, partition)), lastRecovery);
+        return new CommitFacts(
+                isRepeated ? stored.recovery() : lastRecovery,
+                stored.firstPartitionCount() > 0
+                        ? stored.firstPartitionCount()
+                        : firstPartitionCounts.getOrDefault(new InTopic(hash, partition.topic()), 0));
+    }
+}

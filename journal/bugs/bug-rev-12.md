@@ -1,0 +1,13 @@
+# REV-12: the gateway's lag fell to 0 when it could not find an end
+
+**Who found it.** A model that reviewed the design.
+
+**How it showed.** By reading: an app that lost the right to read had a lag of 0.
+
+**Cause.** Any failure counted as an end of 0.
+
+**Fix.** `LagMeter` calls that unknown, and the group then has no sample.
+
+**Tests.** `ResumedOffsetsTest#aLagThatIsNotKnownIsNotShownAsZero`.
+
+**Cost.** None.
