@@ -36,7 +36,7 @@ import org.tallystick.ledger.governance.TopicLayout;
  * <p>From {@link #resume} or a save until it is closed, it keeps them from expiring.
  */
 public final class SavedPositions implements AutoCloseable {
-    private static final Executor AFTER_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    
 
     /** For a reader that takes turns at the positions with the others of its group. */
     interface Sharing {
@@ -46,6 +46,7 @@ public final class SavedPositions implements AutoCloseable {
 
     private final TallyClient client;
     private final String group;
+private final Executor afterASecond = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
     private final StartFinder startFinder;
     private final @Nullable Sharing sharing;
     private final PositionStore own;
@@ -358,7 +359,7 @@ requireOpen = untilClosed();
         latest = isClosed ? null : stored;
         if (!hasTimer) {
             hasTimer = true;
-            AFTER_A_SECOND.execute(this::onTimer);
+            afterASecond.execute(this::onTimer);
         }
     }
 
@@ -369,7 +370,7 @@ requireOpen = untilClosed();
                 return;
             }
         }
-        inTurn(this::renewIfDue).whenComplete((renewed, error) -> AFTER_A_SECOND.execute(this::onTimer));
+        inTurn(this::renewIfDue).whenComplete((renewed, error) -> afterASecond.execute(this::onTimer));
     }
 
     /** Also after another process has taken the positions over, since that may have ended. */

@@ -126,8 +126,8 @@ public final class GatewaySimulation {
                 producer::offerBatch);
     }
 
-    private void strike() {
-        if (dice.chance(0.3)) {
+    void strike() {
+if (dice.chance(0.3) && !audit.consumers.isEmpty()) {
             world.after(dice.nextLong(2 * World.SECOND), dice.oneOf(audit.consumers)::loseTouch);
         }
         Address address = dice.oneOf(addresses);

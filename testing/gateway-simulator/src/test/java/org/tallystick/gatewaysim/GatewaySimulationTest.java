@@ -27,6 +27,12 @@ class GatewaySimulationTest {
         run(GatewaySimulation.class, seed);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void loneReadersSkipNothingAndUndoNoConfirmedSaveOrReset(long seed) throws Throwable {
+        run(ReaderSimulation.class, seed);
+    }
+
     @Test
     void aSeedReplaysExactly() throws Throwable {
         assertThat(run(GatewaySimulation.class, 0)).isEqualTo(run(GatewaySimulation.class, 0));

@@ -84,7 +84,7 @@ final class SimulatedGateway {
         return profile;
     }
 
-    private TallyClient connect(ClientProfile profile) {
+    TallyClient connect(ClientProfile profile) {
         GroupContext context = simulation.exchange.context();
         return simulation.clients.connect(
                 profile,
