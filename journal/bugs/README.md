@@ -110,6 +110,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-207](bug-ops-207.md) | OPS-207: after the upgrade from level 1, `tally lag` denied groups that were behind |
 | [bug-kc-15](bug-kc-15.md) | KC-15: a group with live consumers was called `Empty` or `Dead` after a takeover |
 | [bug-out-9](bug-out-9.md) | OUT-9: a static member that had restarted did not get added partitions |
+| [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group skipped an added partition's records if group 0 was down when it started |
+| [bug-kc-17](bug-kc-17.md) | KC-17: a confirmed save gave way to a group's older commits |
+| [bug-out-5](bug-out-5.md) | OUT-5: librdkafka could not look up a time in a busy partition |
+| [bug-stress-204](bug-stress-204.md) | STRESS-204: paused consumers kept the gateway's memory, and starved the app's other clients |
 | [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
 
 ## Progress and leaders

@@ -10,4 +10,4 @@
 
 **Tests.** `LastingPositionsTest#norDoesOneWhoUsesUpTheCountOfSaves`, for each of the two tables. Both cases failed before the fix.
 
-**Cost.** None. After such a theft, a save may give way to the group's commits if two other keys read them, and the certified time of the reader's register has not yet passed that of the thief's write. The next save after that counts.
+**Cost.** None. After such a theft, a save may give way to the group's commits if two other keys read them, and the certified time of the reader's register has not yet passed that of the thief's write. The next save after that counts. That has [since been fixed](bug-kc-17.md).

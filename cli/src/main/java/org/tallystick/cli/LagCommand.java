@@ -50,12 +50,14 @@ final class LagCommand implements Runnable {
         }
         (group == null ? byTopic(lags) : byPartition(lags)).print();
         if (lags.stream().anyMatch(GroupLag::isDiverged)) {
-            throw new CommandException("A group that has diverged has a position which is not in the log. A recovery has lost"
-                    + " messages that it had read, or its offset was set beyond the end. Choose where it is to go on.");
+            throw new CommandException(
+                    "A group that has diverged has a position which is not in the log. A recovery has lost"
+                            + " messages that it had read, or its offset was set beyond the end. Choose where it is to go on.");
         }
         if (lags.stream().anyMatch(lag -> lag.endOffset().isEmpty())) {
-            throw new CommandException("A ? means that no quorum showed the end of a partition. Its nodes may be down, which"
-                    + " `tally status` shows, or this app may not be allowed to read it.");
+            throw new CommandException(
+                    "A ? means that no quorum showed the end of a partition. Its nodes may be down, which"
+                            + " `tally status` shows, or this app may not be allowed to read it.");
         }
     }
 
@@ -66,11 +68,8 @@ final class LagCommand implements Runnable {
                         lag -> List.of(lag.app(), lag.group(), lag.partition().topic()),
                         LinkedHashMap::new,
                         Collectors.toList()))
-                .forEach((names, partitions) -> table.add(
-                        names.get(0),
-                        names.get(1),
-                        names.get(2),
-                        partitions.size(), totalOf(partitions)));
+                .forEach((names, partitions) ->
+                        table.add(names.get(0), names.get(1), names.get(2), partitions.size(), totalOf(partitions)));
         return table;
     }
 

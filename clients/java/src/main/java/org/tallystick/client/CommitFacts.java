@@ -1,7 +1,8 @@
 package org.tallystick.client;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * What the gateway knew at a commit, and a bare offset does not say.
  *
@@ -20,7 +21,9 @@ public record CommitFacts(int recovery, int firstPartitionCount) {
 
     static CommitFacts in(List<Long> formerKeys) {
         return hasFacts(formerKeys)
-                ? new CommitFacts((int) (formerKeys.get(1) >> Integer.SIZE), formerKeys.get(1).intValue())
+                ? new CommitFacts(
+                        (int) (formerKeys.get(1) >> Integer.SIZE),
+                        formerKeys.get(1).intValue())
                 : NONE;
     }
 
@@ -34,6 +37,8 @@ public record CommitFacts(int recovery, int firstPartitionCount) {
 
     List<Long> before(List<Long> keys) {
         long packed = ((long) recovery << Integer.SIZE) | Integer.toUnsignedLong(firstPartitionCount);
-        return equals(NONE) ? keys : Stream.concat(Stream.of(TAG, packed), keys.stream()).toList();
+        return equals(NONE)
+                ? keys
+                : Stream.concat(Stream.of(TAG, packed), keys.stream()).toList();
     }
 }

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.client.FirstLevelChoice.OfKey;
 import org.tallystick.client.FirstLevelRegisters.LastValue;
 import org.tallystick.client.FirstLevelRegisters.RegisterOfKeys;
@@ -42,10 +41,10 @@ final class FirstLevelPositions {
     private final TallyClient client;
     private final FirstLevelRegisters registers;
     private final Map<AppId, CompletableFuture<Inherited>> inherited = new HashMap<>();
-    
-FirstLevelPositions(TallyClient client, FirstLevelRegisters registers) {
-this.client = client;
-this.registers = registers;
+
+    FirstLevelPositions(TallyClient client, FirstLevelRegisters registers) {
+        this.client = client;
+        this.registers = registers;
     }
 
     /** What the register of that name starts from, under these keys. Empty if no key has written it. */
@@ -55,23 +54,30 @@ this.registers = registers;
                 return Optional.empty();
             }
             if (register.startsWith(READER_PREFIX)) {
-                return Optional.of(GroupPositions.tableOfReader(all.byGroup.getOrDefault(register.substring(READER_PREFIX.length()), Row.NONE)));
+                return Optional.of(GroupPositions.tableOfReader(
+                        all.byGroup.getOrDefault(register.substring(READER_PREFIX.length()), Row.NONE)));
             }
             var rows = new TreeMap<>(all.byGroup);
-            rows.keySet().removeIf(group -> !all.kafkaGroups.contains(group) || !register.equals(TABLE_PREFIX + GroupTable.indexOf(group)));
+            rows.keySet()
+                    .removeIf(group -> !all.kafkaGroups.contains(group)
+                            || !register.equals(TABLE_PREFIX + GroupTable.indexOf(group)));
             return Optional.of(new GroupTable(rows));
         });
     }
 
     private synchronized CompletableFuture<Inherited> inheritedBy(AppId app) {
         inherited.values().removeIf(CompletableFuture::isCompletedExceptionally);
-        return inherited.computeIfAbsent(app, any -> registers.all().thenCompose(all -> {
-            var values = new HashMap<>(all);
-            values.keySet().removeIf(register -> !register.app().name().equals(app.name())
-                    || !(register.name().startsWith(READER_PREFIX) || register.name().startsWith(TABLE_PREFIX)));
-            return FormerKeys.revokedAmong(otherKeysIn(values.keySet(), app), app, client)
-                    .thenApply(revoked -> choose(values, revoked, app));
-        }));
+        return inherited.computeIfAbsent(
+                app,
+                any -> registers.all().thenCompose(all -> {
+                    var values = new HashMap<>(all);
+                    values.keySet()
+                            .removeIf(register -> !register.app().name().equals(app.name())
+                                    || !(register.name().startsWith(READER_PREFIX)
+                                            || register.name().startsWith(TABLE_PREFIX)));
+                    return FormerKeys.revokedAmong(otherKeysIn(values.keySet(), app), app, client)
+                            .thenApply(revoked -> choose(values, revoked, app));
+                }));
     }
 
     private static Set<Long> otherKeysIn(Set<RegisterOfKeys> registers, AppId app) {

@@ -31,12 +31,12 @@ final class FirstLevelRegisters {
     record LastValue(byte[] bytes, long firstMillis, long timeMillis) {}
 
     private final TallyClient client;
-private final boolean isForAllApps;
+    private final boolean isForAllApps;
     private @Nullable CompletableFuture<Map<RegisterOfKeys, LastValue>> all;
 
     /** @param isForAllApps whether it keeps the registers of the member's other apps too */
-FirstLevelRegisters(TallyClient client, boolean isForAllApps) {
-this.isForAllApps = isForAllApps;
+    FirstLevelRegisters(TallyClient client, boolean isForAllApps) {
+        this.isForAllApps = isForAllApps;
         this.client = client;
     }
 

@@ -1,16 +1,15 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.roster.LeaderSchedule;
-import java.util.function.Function;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +23,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
  * Where one group stands. Its Kafka consumers commit to a table that only the gateway writes, and its native reader saves to one of its
@@ -46,7 +46,7 @@ public final class GroupPositions {
     private final GroupTable committed;
     private final GroupTable saved;
     private final Bookmarks bookmarks;
-private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
+    private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
 
     /**
      * @param committed from {@link PositionStore#ofKafkaGroups}
@@ -57,8 +57,11 @@ private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
         this.committed = committed;
         this.saved = saved;
         this.bookmarks = committed.get(group).unlessFollowedBy(saved.get(READER));
-        committed.row(group).formerKeys().forEach((partition, keys) ->
-                firstPartitionCounts.merge(partition.topic(), CommitFacts.in(keys).firstPartitionCount(), Math::max));
+        committed
+                .row(group)
+                .formerKeys()
+                .forEach((partition, keys) -> firstPartitionCounts.merge(
+                        partition.topic(), CommitFacts.in(keys).firstPartitionCount(), Math::max));
     }
 
     static GroupTable tableOfReader(GroupTable.Row row) {
@@ -96,7 +99,8 @@ private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
     /** The recovery is known only if the position is the one that was committed. */
     public CommitFacts factsOf(TopicPartition partition) {
         GroupTable.Row row = committed.row(group);
-        boolean isCommitted = Objects.equals(in(partition), row.bookmarks().byPartition().get(partition));
+        boolean isCommitted =
+                Objects.equals(in(partition), row.bookmarks().byPartition().get(partition));
         return new CommitFacts(
                 isCommitted ? CommitFacts.in(row.formerKeysOf(partition)).recovery() : CommitFacts.UNKNOWN_RECOVERY,
                 firstPartitionCounts.getOrDefault(partition.topic(), 0));
@@ -105,7 +109,9 @@ private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
     /** The last recovery before the position was reached, or {@link CommitFacts#UNKNOWN_RECOVERY}. */
     public long recoveryOf(TopicPartition partition) {
         Bookmark bookmark = in(partition);
-        return bookmark != null && bookmark.batch() != null ? LeaderSchedule.recoveryOf(bookmark.view()) : factsOf(partition).recovery();
+        return bookmark != null && bookmark.batch() != null
+                ? LeaderSchedule.recoveryOf(bookmark.view())
+                : factsOf(partition).recovery();
     }
 
     /** Whether it is the lowest of several that the app's keys had at format level 1. The group may be far beyond it. */
@@ -135,10 +141,17 @@ private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
 
     /** The same, with what is known of each changed partition. */
     public Optional<GroupTable> afterCommit(
-            Map<TopicPartition, Optional<Bookmark>> changes, Function<TopicPartition, CommitFacts> facts, long timeMillis) {
+            Map<TopicPartition, Optional<Bookmark>> changes,
+            Function<TopicPartition, CommitFacts> facts,
+            long timeMillis) {
         var all = new Bookmarks(after(changes), bookmarks.nativeSaves());
-        return committed.with(group, rowOf(all, changes.keySet(), timeMillis,
-                partition -> changes.containsKey(partition) ? facts.apply(partition) : factsOf(partition)));
+        return committed.with(
+                group,
+                rowOf(
+                        all,
+                        changes.keySet(),
+                        timeMillis,
+                        partition -> changes.containsKey(partition) ? facts.apply(partition) : factsOf(partition)));
     }
 
     /**
@@ -194,10 +207,17 @@ private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
         return rowOf(all, ownNow, timeMillis, partition -> CommitFacts.NONE);
     }
 
-    private GroupTable.Row rowOf(Bookmarks all, Set<TopicPartition> ownNow, long timeMillis, Function<TopicPartition, CommitFacts> facts) {
+    private GroupTable.Row rowOf(
+            Bookmarks all, Set<TopicPartition> ownNow, long timeMillis, Function<TopicPartition, CommitFacts> facts) {
         var formerKeys = new HashMap<TopicPartition, List<Long>>();
         for (TopicPartition partition : all.byPartition().keySet()) {
-            formerKeys.put(partition, facts.apply(partition).before(ownNow.contains(partition) || in(partition) == null ? List.of() : formerKeysOf(partition)));
+            formerKeys.put(
+                    partition,
+                    facts.apply(partition)
+                            .before(
+                                    ownNow.contains(partition) || in(partition) == null
+                                            ? List.of()
+                                            : formerKeysOf(partition)));
         }
         formerKeys.values().removeIf(List::isEmpty);
         return new GroupTable.Row(timeMillis, all, formerKeys);
@@ -232,7 +252,8 @@ private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
     /** The same for positions under another name, such as those in the gateway's topic of receipts. */
     public boolean isAddedSince(String name, TopicLayout topic, int index) {
         IntPredicate hasPosition = at -> bookmarks.byPartition().containsKey(new TopicPartition(name, at));
-        return !hasPosition.test(index) && index >= firstPartitionCounts.getOrDefault(name, 0)
+        return !hasPosition.test(index)
+                && index >= firstPartitionCounts.getOrDefault(name, 0)
                 && IntStream.range(0, topic.placementOf(index).firstIndex()).anyMatch(hasPosition);
     }
 

@@ -40,6 +40,7 @@ public final class GroupTable {
     private static final long LEAST_IDLE_MILLIS = Duration.ofDays(31).toMillis();
 
     private static final int MAX_FORMER_KEYS = 32;
+    private static final int MAX_SAVES_PER_MILLI = 1000;
     private static final Comparator<TopicPartition> ORDER =
             Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition);
 
@@ -190,7 +191,7 @@ public final class GroupTable {
         }
         var next = new TreeMap<>(rows);
         next.put(group, row);
-next.values().removeIf(Row::saysNothing);
+        next.values().removeIf(Row::saysNothing);
         if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
             return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
         }
@@ -238,9 +239,23 @@ next.values().removeIf(Row::saysNothing);
             for (TopicPartition partition : row.bookmarks.byPartition().keySet()) {
                 formerKeys.put(partition, latestOf(row.formerKeysOf(partition), keys));
             }
-            return new Row(row.usedAtMillis, withAtMost(timeMillis * 1000, row.bookmarks), formerKeys, row.bytes);
+            return new Row(
+                    row.usedAtMillis,
+                    withAtMost(timeMillis * MAX_SAVES_PER_MILLI, row.bookmarks),
+                    formerKeys,
+                    row.bytes);
         });
         return new GroupTable(next, Math.min(lostAtMillis, nowMillis), formerWriters.followedBy(keys, nowMillis));
+    }
+
+    /** {@link #writtenUnder} leaves its counts of saves as they are if it is written at this certified time, or later. */
+    long countsHoldFromMillis() {
+        return rows.values().stream()
+                                .mapToLong(row -> row.bookmarks.nativeSaves())
+                                .max()
+                                .orElse(0)
+                        / MAX_SAVES_PER_MILLI
+                + 1;
     }
 
     private static Bookmarks withAtMost(long maxSaves, Bookmarks bookmarks) {

@@ -1,21 +1,22 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.governance.Topic;
-import java.util.Optional;
-import org.tallystick.client.model.LogSpan;
-import org.tallystick.client.model.GroupLag;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Comparator;
-import org.tallystick.client.model.TopicPartition;
-import java.util.function.Function;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.GroupLag;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+
 /** Works out how far behind groups are, for one survey. It asks once for each topic and each end. Thread-safe. */
 public final class LagMeter {
     /** Under this and a topic's name, the gateway serves that topic's receipts, at the same offsets. */
@@ -47,7 +48,8 @@ public final class LagMeter {
                         .map(partition -> in(partition, app, group, positions))));
     }
 
-    private CompletableFuture<List<TopicPartition>> withAdded(String name, List<TopicPartition> begun, GroupPositions positions) {
+    private CompletableFuture<List<TopicPartition>> withAdded(
+            String name, List<TopicPartition> begun, GroupPositions positions) {
         return topics.computeIfAbsent(topicBehind(name), findTopic)
                 .thenApply(found -> found.stream()
                         .flatMap(topic -> Stream.concat(
@@ -75,7 +77,8 @@ public final class LagMeter {
                     CompletableFuture<Boolean> isDiverged = offset > end || recovery == CommitFacts.UNKNOWN_RECOVERY
                             ? CompletableFuture.completedFuture(offset > end && !awaitsItsStart)
                             : client.keptUpTo(partition, offset, recovery).thenApply(kept -> kept < offset);
-                    return isDiverged.thenApply(is -> new GroupLag(app, group, named, offset, OptionalLong.of(end), is));
+                    return isDiverged.thenApply(
+                            is -> new GroupLag(app, group, named, offset, OptionalLong.of(end), is));
                 })
                 .exceptionally(error -> unknown);
     }

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import java.util.Optional;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
@@ -9,15 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.GroupLag;
@@ -43,7 +40,7 @@ final class LagSurvey {
     private final Map<String, AppId> apps = new HashMap<>();
     private final Map<Name, CompletableFuture<GroupTable>> tablesByRegister = new HashMap<>();
     private final FirstLevelPositions firstLevel;
-private final LagMeter meter;
+    private final LagMeter meter;
 
     LagSurvey(TallyClient client) {
         this.client = client;
@@ -69,7 +66,8 @@ private final LagMeter meter;
                         .forEach(group -> positions.computeIfAbsent(new Name(register.app, group), this::positionsOf));
             }
             List<CompletableFuture<List<GroupLag>>> lags = positions.entrySet().stream()
-                    .map(group -> group.getValue().thenCompose(saved -> meter.of(group.getKey().app, group.getKey().name, saved)))
+                    .map(group -> group.getValue()
+                            .thenCompose(saved -> meter.of(group.getKey().app, group.getKey().name, saved)))
                     .toList();
             return lags.stream().flatMap(lag -> lag.join().stream()).toList();
         } catch (CompletionException e) {
@@ -89,7 +87,8 @@ private final LagMeter meter;
         for (int index = 0; index < partitions; index++) {
             scan(new TopicPartition(topic, index), timeMillis, write -> {
                 byte[] key = write.key();
-                if (key != null && (write.publisher().isAppWide() || write.publisher().isNamed())) {
+                if (key != null
+                        && (write.publisher().isAppWide() || write.publisher().isNamed())) {
                     apps.put(write.publisherApp(), write.publisher().app());
                     found.add(new Name(write.publisherApp(), new String(key, StandardCharsets.UTF_8)));
                 }
@@ -151,6 +150,4 @@ private final LagMeter meter;
                 new Name(app, register),
                 any -> PositionStore.positionsOf(client, firstLevel, Objects.requireNonNull(apps.get(app)), register));
     }
-
-    
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tallystick.client.Register.Version;
@@ -24,6 +25,9 @@ import org.tallystick.ledger.roster.AppId;
 public final class PositionStore implements AutoCloseable {
     /** With the usual retention, that is a little more often than daily. */
     private static final int RENEWALS_PER_RETENTION = 32;
+
+    /** The most by which the certified times of two partitions differ. */
+    private static final long CLOCKS_APART_MILLIS = 60_000;
 
     private static final int MAX_TAKEOVER_ATTEMPTS = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -80,19 +84,18 @@ public final class PositionStore implements AutoCloseable {
     /** Where the native reader of that name saves. */
     public static PositionStore ofReader(TallyClient client, String group) {
         return new PositionStore(
-                client,
-                client.firstLevelPositions, client.app(), FirstLevelPositions.READER_PREFIX + group);
+                client, client.firstLevelPositions, client.app(), FirstLevelPositions.READER_PREFIX + group);
     }
 
     /** Where the Kafka consumer groups with that {@link GroupTable#indexOf index} commit. */
     public static PositionStore ofKafkaGroups(TallyClient client, int index) {
         return new PositionStore(
-                client,
-                client.firstLevelPositions, client.app(), FirstLevelPositions.TABLE_PREFIX + index);
+                client, client.firstLevelPositions, client.app(), FirstLevelPositions.TABLE_PREFIX + index);
     }
 
     /** Any app's of the client's member, by its register's name. */
-    static CompletableFuture<GroupTable> positionsOf(TallyClient client, FirstLevelPositions firstLevel, AppId app, String name) {
+    static CompletableFuture<GroupTable> positionsOf(
+            TallyClient client, FirstLevelPositions firstLevel, AppId app, String name) {
         return new PositionStore(client, firstLevel, app, name).readPositions();
     }
 
@@ -234,6 +237,15 @@ public final class PositionStore implements AutoCloseable {
                     // By this process's own clock, so that it renews on time however wrong that is.
                     long baseMillis = layers.isOneLayer() ? startMillis : last.found.baseMillis();
                     var written = new StoredTable(version, new Found(table, writer, baseMillis), layers);
+                    long aheadMillis = table.countsHoldFromMillis() - version.timeMillis();
+                    if (aheadMillis > 0 && aheadMillis <= CLOCKS_APART_MILLIS) {
+                        // The count follows a thief's in a partition whose time is ahead. The app's next key would cut
+                        // it down.
+                        return CompletableFuture.supplyAsync(
+                                        () -> written,
+                                        CompletableFuture.delayedExecutor(aheadMillis, TimeUnit.MILLISECONDS))
+                                .thenCompose(early -> write(early, TableLayers.NONE, table, writer));
+                    }
                     return layers.isSound(renewalMillis)
                             ? CompletableFuture.completedFuture(written)
                             : write(written, TableLayers.NONE, table, writer);

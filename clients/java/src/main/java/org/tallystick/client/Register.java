@@ -62,7 +62,7 @@ public final class Register implements AutoCloseable {
     private @Nullable Publisher publisher;
     private byte @Nullable [] next;
     private boolean isWriting;
-private int closings;
+    private int closings;
 
     /** The version whose write the publisher will name as the one before its own, if that is known. */
     private volatile @Nullable Version followed;
@@ -173,7 +173,7 @@ private int closings;
     /** Like {@link #read}, but no earlier process can write after it, at the price of a write. A process that goes on from the value calls this before its own writes. */
     public CompletableFuture<Optional<byte[]>> takeOver() {
         Supplier<Publisher> writer = publisherUntilClosed();
-return foundOrCreated().thenCompose(found -> takeOver(writer.get())).whenComplete((value, error) -> {
+        return foundOrCreated().thenCompose(found -> takeOver(writer.get())).whenComplete((value, error) -> {
             if (error != null) {
                 close();
             }
@@ -229,9 +229,9 @@ return foundOrCreated().thenCompose(found -> takeOver(writer.get())).whenComplet
     private void writeNext() {
         byte[] value;
         List<CompletableFuture<Void>> waiting;
-Supplier<Publisher> writer;
-synchronized (this) {
-writer = publisherUntilClosed();
+        Supplier<Publisher> writer;
+        synchronized (this) {
+            writer = publisherUntilClosed();
             value = next;
             waiting = List.copyOf(awaitingNext);
             next = null;
@@ -324,7 +324,7 @@ writer = publisherUntilClosed();
     /** The cheapest way to see whether there is a later version. */
     public CompletableFuture<Long> countWrites() {
         Supplier<Publisher> counter = publisherUntilClosed();
-return partition().thenCompose(partition -> countWritesIn(partition, counter.get()));
+        return partition().thenCompose(partition -> countWritesIn(partition, counter.get()));
     }
 
     private CompletableFuture<Long> countWritesIn(TopicPartition partition, Publisher counter) {
@@ -345,7 +345,7 @@ return partition().thenCompose(partition -> countWritesIn(partition, counter.get
         var marked = new Content(
                 key, value.clone(), List.of(Header.of("write", UUID.randomUUID().toString())), null);
         Supplier<Publisher> writer = publisherUntilClosed();
-boolean isFollowed = counting.get() == 0 && (expected.equals(followed) || expected.equals(written));
+        boolean isFollowed = counting.get() == 0 && (expected.equals(followed) || expected.equals(written));
         return (isFollowed ? partition() : requireNotLost(expected).thenCompose(any -> partition()))
                 .thenCompose(partition ->
                         writer.get().send(new OutgoingMessage(topic, partition.partition(), expected.writes(), marked)))
@@ -449,6 +449,6 @@ boolean isFollowed = counting.get() == 0 && (expected.equals(followed) || expect
         if (open != null) {
             open.abort();
         }
-piledUp.forEach(written -> written.completeExceptionally(why));
+        piledUp.forEach(written -> written.completeExceptionally(why));
     }
 }

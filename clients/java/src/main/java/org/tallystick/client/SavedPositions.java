@@ -36,7 +36,6 @@ import org.tallystick.ledger.governance.TopicLayout;
  * <p>From {@link #resume} or a save until it is closed, it keeps them from expiring.
  */
 public final class SavedPositions implements AutoCloseable {
-    
 
     /** For a reader that takes turns at the positions with the others of its group. */
     interface Sharing {
@@ -46,7 +45,7 @@ public final class SavedPositions implements AutoCloseable {
 
     private final TallyClient client;
     private final String group;
-private final Executor afterASecond = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private final Executor afterASecond = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
     private final StartFinder startFinder;
     private final @Nullable Sharing sharing;
     private final PositionStore own;
@@ -133,7 +132,8 @@ private final Executor afterASecond = CompletableFuture.delayedExecutor(1, TimeU
     }
 
     private ClientException closedFirst() {
-        return new ClientException(Failure.CLOSED, "The positions of '" + group + "' were closed before this was saved.");
+        return new ClientException(
+                Failure.CLOSED, "The positions of '" + group + "' were closed before this was saved.");
     }
 
     private static List<TopicPartition> partitionsOf(TopicLayout topic) {
@@ -144,7 +144,7 @@ private final Executor afterASecond = CompletableFuture.delayedExecutor(1, TimeU
 
     /** Sees to it that every partition has a position, so that one which waits for its first holder skips nothing. */
     CompletableFuture<?> begin(Topic topic, Start otherwise) {
-Runnable requireOpen = untilClosed();
+        Runnable requireOpen = untilClosed();
         return client.confirmLayout(topic)
                 .thenCompose(whole -> read().thenCompose(found -> {
                     List<TopicPartition> partitions = partitionsOf(whole);
@@ -164,7 +164,8 @@ Runnable requireOpen = untilClosed();
         return takeUp(topic, partitions, otherwise, untilClosed());
     }
 
-    private CompletableFuture<GroupPositions> takeUp(TopicLayout topic, List<TopicPartition> partitions, Start otherwise, Runnable requireOpen) {
+    private CompletableFuture<GroupPositions> takeUp(
+            TopicLayout topic, List<TopicPartition> partitions, Start otherwise, Runnable requireOpen) {
         return read().thenCompose(found -> startFinder.prepare(found, topic, partitions, otherwise))
                 .thenCompose(starts -> inTurn(() -> writeStarts(topic, partitions, starts, requireOpen)))
                 .thenCompose(stored -> startFinder.report(stored, partitions).thenApply(told -> stored));
@@ -175,7 +176,12 @@ Runnable requireOpen = untilClosed();
         // A commit may cross this write, so the next save reads both tables again.
         takeHeld();
         return commits.readPositions()
-                .thenCompose(committed -> own.takeOver(saved -> { requireOpen.run(); return positionsIn(committed, saved).afterResume(topic, partitions, starts).orElseThrow(SavedPositions::tooLarge); })
+                .thenCompose(committed -> own.takeOver(saved -> {
+                            requireOpen.run();
+                            return positionsIn(committed, saved)
+                                    .afterResume(topic, partitions, starts)
+                                    .orElseThrow(SavedPositions::tooLarge);
+                        })
                         .thenApply(written -> {
                             GroupPositions stored = positionsIn(committed, written);
                             fence.onResumed(partitions, stored);
@@ -243,28 +249,31 @@ Runnable requireOpen = untilClosed();
     private CompletableFuture<Void> savePiledUp() {
         Map<TopicPartition, Bookmark> newer;
         List<CompletableFuture<Void>> waiting;
-Runnable requireOpen;
-synchronized (this) {
-requireOpen = untilClosed();
+        Runnable requireOpen;
+        synchronized (this) {
+            requireOpen = untilClosed();
             newer = Map.copyOf(unsaved);
             waiting = takePiledUp();
         }
         if (waiting.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.completedFuture(newer).thenCompose(all -> write(all, requireOpen)).whenComplete((written, error) -> {
-            if (error == null) {
-                waiting.forEach(saved -> saved.complete(null));
-                return;
-            }
-            if (PositionStore.isOvertaken(error)) {
-                isSoleWriter = false;
-            }
-            // Saving what has piled up would take the positions back before the caller has heard of the other process.
-            List<CompletableFuture<Void>> piledUp = takePiledUp();
-            waiting.forEach(saved -> saved.completeExceptionally(error));
-            piledUp.forEach(saved -> saved.completeExceptionally(error));
-        });
+        return CompletableFuture.completedFuture(newer)
+                .thenCompose(all -> write(all, requireOpen))
+                .whenComplete((written, error) -> {
+                    if (error == null) {
+                        waiting.forEach(saved -> saved.complete(null));
+                        return;
+                    }
+                    if (PositionStore.isOvertaken(error)) {
+                        isSoleWriter = false;
+                    }
+                    // Saving what has piled up would take the positions back before the caller has heard of the other
+                    // process.
+                    List<CompletableFuture<Void>> piledUp = takePiledUp();
+                    waiting.forEach(saved -> saved.completeExceptionally(error));
+                    piledUp.forEach(saved -> saved.completeExceptionally(error));
+                });
     }
 
     private synchronized List<CompletableFuture<Void>> takePiledUp() {
@@ -276,8 +285,10 @@ requireOpen = untilClosed();
 
     private CompletableFuture<Void> write(Map<TopicPartition, Bookmark> newer, Runnable requireOpen) {
         boolean wasSoleWriter = isSoleWriter;
-        BiFunction<GroupTable, StoredTable, GroupTable> change =
-                (committed, saved) -> { requireOpen.run(); return afterSave(committed, saved, newer, wasSoleWriter); };
+        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> {
+            requireOpen.run();
+            return afterSave(committed, saved, newer, wasSoleWriter);
+        };
         return onTopOfHeld(last -> change.apply(GroupTable.EMPTY, last), () -> readAndWrite(change))
                 .thenAccept(written -> {
                     fence.onSaved(newer, positionsIn(GroupTable.EMPTY, written));
@@ -396,6 +407,6 @@ requireOpen = untilClosed();
             isClosed = true;
         }
         own.close();
-piledUp.forEach(saved -> saved.completeExceptionally(closedFirst()));
+        piledUp.forEach(saved -> saved.completeExceptionally(closedFirst()));
     }
 }

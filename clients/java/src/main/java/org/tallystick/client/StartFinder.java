@@ -93,17 +93,18 @@ final class StartFinder {
     private CompletableFuture<Map<TopicPartition, Bookmark>> notInTheLog(
             GroupPositions positions, List<TopicPartition> partitions) {
         var unfounded = new ConcurrentHashMap<TopicPartition, Bookmark>();
-        return forAll(
-                        partitions.stream().filter(positions::isBareCommit).toList(),
-                        partition -> {
-                            Bookmark commit = Objects.requireNonNull(positions.in(partition));
-                            return isInTheLog(partition, commit.nextOffset(), positions.factsOf(partition).recovery())
-                                    .thenAccept(isIn -> {
-                                        if (!isIn) {
-                                            unfounded.put(partition, commit);
-                                        }
-                                    });
-                        })
+        return forAll(partitions.stream().filter(positions::isBareCommit).toList(), partition -> {
+                    Bookmark commit = Objects.requireNonNull(positions.in(partition));
+                    return isInTheLog(
+                                    partition,
+                                    commit.nextOffset(),
+                                    positions.factsOf(partition).recovery())
+                            .thenAccept(isIn -> {
+                                if (!isIn) {
+                                    unfounded.put(partition, commit);
+                                }
+                            });
+                })
                 .thenApply(checked -> unfounded);
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.model.QueryResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +25,7 @@ import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicCreation;

@@ -106,7 +106,7 @@ final class RequestRouter implements RequestHandler {
             when standsBy -> shared.produce.newProducerIdForTheHolder(producer, connection);
             case ProduceRequest produce -> producing.answer(produce, software, beganAtNanos);
             case FetchRequest fetch -> fetchHandler.answer(fetch);
-            case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets);
+            case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets, software);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> describeTopics(metadata, software);
             case DescribeClusterRequest _ -> clusterFor(software, request).thenApply(shown -> shown.describe(app));

@@ -127,7 +127,7 @@ public final class GatewaySimulation {
     }
 
     void strike() {
-if (dice.chance(0.3) && !audit.consumers.isEmpty()) {
+        if (dice.chance(0.3) && !audit.consumers.isEmpty()) {
             world.after(dice.nextLong(2 * World.SECOND), dice.oneOf(audit.consumers)::loseTouch);
         }
         Address address = dice.oneOf(addresses);

@@ -1,13 +1,15 @@
 package org.tallystick.gatewaysim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Stream;
-import org.tallystick.simulator.world.World;
-import java.util.List;
+
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.tallystick.simulator.world.World;
+
 /** What is promised to the native readers of one name, checked as it happens. */
 final class ReaderAudit {
     /** A save, or a commit through the gateway. */
@@ -52,13 +54,16 @@ final class ReaderAudit {
 
     /** A reader may begin below a confirmed save only if a reset can have come after that save. */
     void onFirstGiven(int partition, long offset, long resumedAtMicros) {
-        confirmed(saves, partition, resumedAtMicros).max(Comparator.comparingLong(save -> save.beganAtMicros)).ifPresent(last -> {
-            long least = resets.stream()
-                    .filter(reset -> reset.partition == partition && reset.confirmedAtMicros > last.beganAtMicros)
-                    .mapToLong(reset -> reset.offset)
-                    .reduce(last.offset, Math::min);
-            assertThat(offset).as("a rewind in partition %d", partition).isGreaterThanOrEqualTo(least);
-        });
+        confirmed(saves, partition, resumedAtMicros)
+                .max(Comparator.comparingLong(save -> save.beganAtMicros))
+                .ifPresent(last -> {
+                    long least = resets.stream()
+                            .filter(reset ->
+                                    reset.partition == partition && reset.confirmedAtMicros > last.beganAtMicros)
+                            .mapToLong(reset -> reset.offset)
+                            .reduce(last.offset, Math::min);
+                    assertThat(offset).as("a rewind in partition %d", partition).isGreaterThanOrEqualTo(least);
+                });
     }
 
     Takeover onResumed(long beganAtMicros) {
@@ -80,7 +85,8 @@ final class ReaderAudit {
         save.onConfirmed();
         assertThat(takeovers)
                 .as("two owners of partition %d", save.partition)
-                .noneMatch(other -> other.beganAtMicros > own.endedAtMicros && other.endedAtMicros < save.beganAtMicros);
+                .noneMatch(
+                        other -> other.beganAtMicros > own.endedAtMicros && other.endedAtMicros < save.beganAtMicros);
         assertThat(confirmed(resets, save.partition, save.beganAtMicros))
                 .as("a save that undoes a reset of partition %d", save.partition)
                 .noneMatch(reset -> reset.beganAtMicros > own.endedAtMicros);

@@ -1,26 +1,27 @@
 package org.tallystick.gatewaysim;
 
-import org.tallystick.faults.lies.Dice;
-import java.util.stream.IntStream;
-import org.tallystick.client.model.Start;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.tallystick.client.SimulatedClients;
-import org.tallystick.ledger.governance.Topic;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.protocol.Errors;
-import org.tallystick.simulator.SimulatedExchange;
-import org.apache.kafka.common.message.CreatePartitionsResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
-import java.util.function.Consumer;
-import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
-import org.tallystick.simulator.world.World;
-import java.util.List;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.SimulatedClients;
+import org.tallystick.client.model.Start;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.simulator.SimulatedExchange;
+import org.tallystick.simulator.world.World;
+
 /**
  * One seed: lone readers of one name replace each other, and an operator resets them through a gateway. Meanwhile the topic grows, and
  * the faults of a {@link GatewaySimulation} strike. Only {@link SimulatingLoader} may load it.
@@ -57,7 +58,8 @@ public final class ReaderSimulation {
         exchange.createTopic(GatewaySimulation.TOPIC, partitionCount, 0, topic::complete);
         exchange.runUntil(topic::isDone);
         simulation.addresses.forEach(simulation::startGateway);
-        // The group begins while the topic is empty, so it must get every message, although each reader would start at the end.
+        // The group begins while the topic is empty, so it must get every message, although each reader would start at
+        // the end.
         startReader();
         exchange.runUntil(() -> readers.stream().anyMatch(SimulatedReader::hasResumed));
 
@@ -65,7 +67,9 @@ public final class ReaderSimulation {
         List<SimulatedProducer> producers = IntStream.range(0, GatewaySimulation.PARTITIONS)
                 .mapToObj(partition -> new SimulatedProducer(simulation, "producer-" + partition, partition))
                 .toList();
-        inTheStorm(200 * World.MILLISECOND, () -> producers.get(dice.nextInt(partitionCount)).offerBatch());
+        inTheStorm(
+                200 * World.MILLISECOND,
+                () -> producers.get(dice.nextInt(partitionCount)).offerBatch());
         inTheStorm(dice.anyScale(World.SECOND / 2, 5 * World.SECOND), this::startReader);
         inTheStorm(dice.anyScale(World.SECOND / 2, 20 * World.SECOND), () -> reset(operator));
         inTheStorm(dice.anyScale(2 * World.SECOND, 10 * World.SECOND), () -> grow(operator));
@@ -75,7 +79,9 @@ public final class ReaderSimulation {
 
         exchange.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isDone));
         world.repeat(20 * World.SECOND, () -> true, this::startReader);
-        exchange.runUntil(() -> IntStream.range(0, partitionCount).allMatch(partition -> audit.hasSaved(partition, simulation.logOf(partition).size())));
+        exchange.runUntil(() -> IntStream.range(0, partitionCount)
+                .allMatch(partition ->
+                        audit.hasSaved(partition, simulation.logOf(partition).size())));
     }
 
     private void inTheStorm(long everyMicros, Runnable step) {
@@ -96,23 +102,39 @@ public final class ReaderSimulation {
                 .setCommittedMetadata("reset at " + world.nowMicros());
         var request = new OffsetCommitRequestData()
                 .setGroupId(SimulatedReader.GROUP)
-                .setTopics(List.of(new OffsetCommitRequestTopic().setName(GatewaySimulation.TOPIC).setPartitions(List.of(part))));
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(GatewaySimulation.TOPIC)
+                        .setPartitions(List.of(part))));
         ReaderAudit.Write reset = audit.beforeResetting(partition, offset);
-        operator.<OffsetCommitResponseData>askLeader(request, 8, KafkaLinks.TIMEOUT_MICROS, answer -> {
-            if (answer.topics().getFirst().partitions().getFirst().errorCode() == Errors.NONE.code()) {
-                reset.onConfirmed();
-            }
-        }, () -> {});
+        operator.<OffsetCommitResponseData>askLeader(
+                request,
+                8,
+                KafkaLinks.TIMEOUT_MICROS,
+                answer -> {
+                    if (answer.topics().getFirst().partitions().getFirst().errorCode() == Errors.NONE.code()) {
+                        reset.onConfirmed();
+                    }
+                },
+                () -> {});
     }
 
     private void grow(KafkaLinks operator) {
         int count = Math.min(partitionCount + 1, GatewaySimulation.PARTITIONS);
         var request = new CreatePartitionsRequestData().setTimeoutMs(5_000);
-        request.topics().add(new CreatePartitionsTopic().setName(GatewaySimulation.TOPIC).setCount(count).setAssignments(null));
-        operator.<CreatePartitionsResponseData>askLeader(request, 3, KafkaLinks.TIMEOUT_MICROS, answer -> {
-            if (answer.results().getFirst().errorCode() == Errors.NONE.code()) {
-                partitionCount = Math.max(partitionCount, count);
-            }
-        }, () -> {});
+        request.topics()
+                .add(new CreatePartitionsTopic()
+                        .setName(GatewaySimulation.TOPIC)
+                        .setCount(count)
+                        .setAssignments(null));
+        operator.<CreatePartitionsResponseData>askLeader(
+                request,
+                3,
+                KafkaLinks.TIMEOUT_MICROS,
+                answer -> {
+                    if (answer.results().getFirst().errorCode() == Errors.NONE.code()) {
+                        partitionCount = Math.max(partitionCount, count);
+                    }
+                },
+                () -> {});
     }
 }

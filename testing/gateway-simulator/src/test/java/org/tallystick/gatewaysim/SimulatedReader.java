@@ -1,21 +1,21 @@
 package org.tallystick.gatewaysim;
 
-import org.tallystick.client.model.Start;
-import org.tallystick.client.SavedPositions;
-import java.util.concurrent.CompletableFuture;
-import org.tallystick.client.model.Failure;
-import org.tallystick.gateway.wire.KafkaErrors;
 import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import org.tallystick.simulator.world.World;
 import java.util.List;
-import org.tallystick.client.TallyClient;
-import java.util.TreeMap;
 import java.util.Map;
-import org.tallystick.client.model.Position;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.simulator.world.World;
 
 /** One run of a lone reader. It shares the fate of a gateway's process, and ends when it is fenced or cannot resume. */
 final class SimulatedReader {
@@ -42,13 +42,15 @@ final class SimulatedReader {
         this.saved = client.savedPositions(GROUP);
         this.beganAtMicros = world.nowMicros();
         Subscriber subscriber = client.newSubscriber(message -> world.after(0, () -> onMessage(message)));
-        whenEnded(client.topic(GatewaySimulation.TOPIC).thenCompose(topic -> saved.resume(subscriber, topic, otherwise)), error -> {
-            if (error == null) {
-                takeover = audit.onResumed(beganAtMicros);
-            } else {
-                end();
-            }
-        });
+        whenEnded(
+                client.topic(GatewaySimulation.TOPIC).thenCompose(topic -> saved.resume(subscriber, topic, otherwise)),
+                error -> {
+                    if (error == null) {
+                        takeover = audit.onResumed(beganAtMicros);
+                    } else {
+                        end();
+                    }
+                });
         world.repeat(world.dice().anyScale(20 * World.MILLISECOND, 2 * World.SECOND), this::isRunning, this::saveOne);
     }
 
@@ -69,7 +71,9 @@ final class SimulatedReader {
 
     private void saveOne() {
         ReaderAudit.Takeover own = takeover;
-        List<Position> unsaved = reached.values().stream().filter(at -> !confirmed.containsValue(at)).toList();
+        List<Position> unsaved = reached.values().stream()
+                .filter(at -> !confirmed.containsValue(at))
+                .toList();
         if (own == null || isSaving || unsaved.isEmpty()) {
             return;
         }

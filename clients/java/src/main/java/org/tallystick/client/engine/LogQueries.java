@@ -1,8 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.client.engine.verify.KnownRecovery;
-import org.tallystick.client.model.QueryResult;
-import org.tallystick.ledger.proof.KeptHead;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +18,7 @@ import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.LastMessages;
 import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
@@ -35,11 +33,13 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.QueryResult;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.QueryError;
@@ -54,7 +54,7 @@ public final class LogQueries {
     private final Routes routes;
     private final TopicDirectory topics;
     private final SharedRounds<Place, Extent> extents = new SharedRounds<>(this::askForExtent);
-private final SharedRounds<Integer, KnownRecovery> recoveries = new SharedRounds<>(this::askForRecoveries);
+    private final SharedRounds<Integer, KnownRecovery> recoveries = new SharedRounds<>(this::askForRecoveries);
 
     LogQueries(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, TopicDirectory topics) {
         this.scheduler = scheduler;
@@ -277,35 +277,40 @@ private final SharedRounds<Integer, KnownRecovery> recoveries = new SharedRounds
 
     /** The offset up to which the log is surely still what a reader saw that came to {@code offset} between that recovery and the next. */
     public CompletableFuture<Long> keptUpTo(TopicPartition name, long offset, long recovery) {
-        return in(name, place -> recoveries(place).thenCompose(known -> {
-            KeptHead kept = known.keptOf(place.partition());
-            if (kept == null || kept.recovery() <= recovery) {
-                return CompletableFuture.completedFuture(offset);
-            }
-            long height = kept.heightKeptOf(recovery);
-            return extent(place)
-                    .thenCompose(extent -> new BatchSearch(place, batch -> batch.header().height() <= height, extent)
-                            .narrow(Optional.empty(), true)
-                            .thenApply(end -> {
-                                if (end < offset && end == extent.span().end().nextOffset() && extent.span().possiblyStale()) {
-                                    throw tooFew(place);
-                                }
-                                return Math.min(offset, end);
-                            }));
-        }));
+        return in(
+                name,
+                place -> recoveries(place).thenCompose(known -> {
+                    KeptHead kept = known.keptOf(place.partition());
+                    if (kept == null || kept.recovery() <= recovery) {
+                        return CompletableFuture.completedFuture(offset);
+                    }
+                    long height = kept.heightKeptOf(recovery);
+                    return extent(place)
+                            .thenCompose(extent -> new BatchSearch(
+                                            place, batch -> batch.header().height() <= height, extent)
+                                    .narrow(Optional.empty(), true)
+                                    .thenApply(end -> {
+                                        if (end < offset
+                                                && end == extent.span().end().nextOffset()
+                                                && extent.span().possiblyStale()) {
+                                            throw tooFew(place);
+                                        }
+                                        return Math.min(offset, end);
+                                    }));
+                }));
     }
 
     /** A binary search for the first message beyond the earlier batches. An honest member's claim and a look at the message before it settle it at once. */
     private final class BatchSearch {
-private final Place place;
-private final Predicate<Batch> isEarlier;
+        private final Place place;
+        private final Predicate<Batch> isEarlier;
         private final ProvenHead heads;
         private long low;
         private long high;
 
         BatchSearch(Place place, Predicate<Batch> isEarlier, Extent extent) {
-this.place = place;
-this.isEarlier = isEarlier;
+            this.place = place;
+            this.isEarlier = isEarlier;
             this.heads = extent.heads();
             this.low = extent.span().start().nextOffset();
             this.high = extent.span().end().nextOffset();

@@ -36,7 +36,8 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
                         + " revoked. If that key was stolen, the thief may have cleared it, or moved it past unread messages."
                         + " Compare it with what the app has processed.";
             case NOT_IN_THE_LOG ->
-                "The offset that was committed in " + names + " lies beyond the end of the log, or a recovery has lost messages before it."
+                "The offset that was committed in " + names
+                        + " lies beyond the end of the log, or a recovery has lost messages before it."
                         + " Going on from it would skip the messages below it.";
         };
     }

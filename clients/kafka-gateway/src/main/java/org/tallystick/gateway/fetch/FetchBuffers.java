@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.ReplicaNotAvailableException;
@@ -46,6 +47,9 @@ final class FetchBuffers {
 
     private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** While the user has no memory to spare, what was read ahead is kept only this long after the last fetch. */
+    private static final long UNFETCHED_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
     private static final long SECOND_LOOK_MILLIS = 1000;
 
@@ -62,6 +66,7 @@ final class FetchBuffers {
     final Feed live;
     private final Feed backlog;
     private @Nullable Future<?> contactTimer;
+    private @Nullable Future<?> memoryTimer;
     private int contactRounds;
     private long chargedBytes;
 
@@ -212,7 +217,23 @@ final class FetchBuffers {
             }
             contactTimer = thread.scheduleWithFixedDelay(this::keepUpContacts, 1, 1, TimeUnit.SECONDS);
         }
+        if (memoryTimer == null) {
+            memoryTimer = thread.scheduleWithFixedDelay(this::makeWayIfUnfetched, 1, 1, TimeUnit.SECONDS);
+        }
         live.seek(partition, Start.offset(offset));
+    }
+
+    /** A timer does this, because a consumer that has paused all its partitions sends no fetch. */
+    private void makeWayIfUnfetched() {
+        if (bytes() == 0 || memory.hasSpare()) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        dropAll(buffer -> buffer.bytes() > 0 && nowNanos - buffer.askedAtNanos > UNFETCHED_NANOS);
+        if (buffers.isEmpty()) {
+            closeFeeds();
+        }
+        setFlow();
     }
 
     private long bytes() {
@@ -227,12 +248,7 @@ final class FetchBuffers {
      */
     void tidy(long askedAtNanos, boolean isStarving) {
         long keptSince = isStarving && bytes() >= FULL_BYTES ? askedAtNanos : askedAtNanos - FORGET_NANOS;
-        buffers.entrySet().stream()
-                .filter(entry -> entry.getValue().askedAtNanos - keptSince < 0
-                        && !entry.getValue().hasDiverged())
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(this::drop);
+        dropAll(buffer -> buffer.askedAtNanos - keptSince < 0);
         if (live.isOpen() && (live.isPaused() || isLiveFull())) {
             setBacklogsAside();
         }
@@ -267,6 +283,15 @@ final class FetchBuffers {
         if (buffer != null && !buffer.hasDiverged()) {
             drop(partition);
         }
+    }
+
+    private void dropAll(Predicate<PartitionBuffer> isUnused) {
+        buffers.entrySet().stream()
+                .filter(entry ->
+                        isUnused.test(entry.getValue()) && !entry.getValue().hasDiverged())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::drop);
     }
 
     private void drop(TopicPartition partition) {
@@ -369,6 +394,9 @@ final class FetchBuffers {
     }
 
     void close() {
+        if (memoryTimer != null) {
+            memoryTimer.cancel(false);
+        }
         buffers.values().forEach(PartitionBuffer::release);
         buffers.clear();
         closeFeeds();

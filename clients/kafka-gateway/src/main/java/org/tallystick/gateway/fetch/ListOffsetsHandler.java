@@ -19,6 +19,7 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.GroupWaits;
@@ -53,7 +54,9 @@ public final class ListOffsetsHandler {
         this.order = new StepQueue(thread);
     }
 
-    public CompletableFuture<ListOffsetsResponseData> answer(ListOffsetsRequest request) {
+    public CompletableFuture<ListOffsetsResponseData> answer(ListOffsetsRequest request, ClientSoftware software) {
+        // Looking up a time, librdkafka passes every error on to its app.
+        searches.setClientAsksAgain(software != ClientSoftware.OTHER);
         boolean hasTimes = request.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .anyMatch(asked -> isByTimestamp(asked.timestamp()));

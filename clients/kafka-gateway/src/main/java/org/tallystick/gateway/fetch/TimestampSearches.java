@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -18,6 +19,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.TimestampLead;
 
@@ -74,6 +76,7 @@ final class TimestampSearches {
     private final Feed feed;
     private final Map<TopicPartition, Search> searches = new HashMap<>();
     private boolean isClosed;
+    private boolean clientAsksAgain = true;
 
     TimestampSearches(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread) {
         this.app = app;
@@ -81,6 +84,11 @@ final class TimestampSearches {
         this.memory = memory;
         this.thread = thread;
         this.feed = new Feed(app, thread, _ -> drain());
+    }
+
+    /** If it does not, its request waits until the search has ended. */
+    void setClientAsksAgain(boolean asksAgain) {
+        clientAsksAgain = asksAgain;
     }
 
     CompletableFuture<ListOffsetsPartitionResponse> find(TopicPartition partition, long timeMillis) {
@@ -91,11 +99,26 @@ final class TimestampSearches {
         } else {
             search = earlier.result.isDone() ? begin(partition, earlier.resumed()) : earlier;
         }
+        return await(partition, search);
+    }
+
+    private CompletableFuture<ListOffsetsPartitionResponse> await(TopicPartition partition, Search search) {
         if (search.expiry != null) {
             search.expiry.cancel(false);
         }
         search.expiry = thread.schedule(() -> forget(partition, search), ABANDONED_MILLIS, TimeUnit.MILLISECONDS);
-        return search.result.copy().orTimeout(ANSWER_MILLIS, TimeUnit.MILLISECONDS);
+
+        return search.result
+                .copy()
+                .orTimeout(ANSWER_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionallyComposeAsync(
+                        error -> KafkaErrors.causeOf(error) instanceof TimeoutException
+                                        && !clientAsksAgain
+                                        && !isClosed
+                                        && !search.result.isCompletedExceptionally()
+                                ? await(partition, search)
+                                : CompletableFuture.failedFuture(error),
+                        thread);
     }
 
     private Search begin(TopicPartition partition, Search search) {
@@ -190,6 +213,7 @@ final class TimestampSearches {
 
     /** A message at another offset than the next is left over from an earlier search. */
     private void inspect(Message message, long timestamp) {
+
         TopicPartition partition = message.topicPartition();
         readingIn(partition)
                 .filter(search -> search.nextOffset == message.offset())

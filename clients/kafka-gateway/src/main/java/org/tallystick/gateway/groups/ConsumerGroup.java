@@ -1,12 +1,12 @@
 package org.tallystick.gateway.groups;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
@@ -55,7 +55,7 @@ final class ConsumerGroup {
     private String protocol = "";
     private long notBeforeMillis;
     private long stateSinceMillis;
-private boolean hasLeaderReturned;
+    private boolean hasLeaderReturned;
 
     ConsumerGroup() {
         this(new AwaitedConsumers());
@@ -81,7 +81,9 @@ private boolean hasLeaderReturned;
     /** Empty unless its leader has come back to an assignment that it did not make, and so will not notice that a topic has outgrown it. */
     Set<String> unwatchedTopics() {
         return hasLeaderReturned && state == State.STABLE
-                ? consumers.values().stream().flatMap(consumer -> consumer.assignedCounts().keySet().stream()).collect(Collectors.toSet())
+                ? consumers.values().stream()
+                        .flatMap(consumer -> consumer.assignedCounts().keySet().stream())
+                        .collect(Collectors.toSet())
                 : Set.of();
     }
 
@@ -89,7 +91,8 @@ private boolean hasLeaderReturned;
     void onPartitionCount(String topic, int count, long nowMillis) {
         if (hasLeaderReturned
                 && state == State.STABLE
-                && consumers.values().stream().allMatch(consumer -> consumer.assignedCounts().getOrDefault(topic, 0) < count)) {
+                && consumers.values().stream()
+                        .allMatch(consumer -> consumer.assignedCounts().getOrDefault(topic, 0) < count)) {
             rebalance(nowMillis);
         }
     }
@@ -154,7 +157,7 @@ private boolean hasLeaderReturned;
                 .setProtocolName(protocol)
                 .setLeader(leader().id);
         boolean isLeader = earlier.equals(leader());
-hasLeaderReturned |= isLeader;
+        hasLeaderReturned |= isLeader;
         consumer.assignment = earlier.assignment;
         consumer.heardAtMillis = nowMillis;
         consumers.remove(earlier.id);
@@ -256,7 +259,7 @@ hasLeaderReturned |= isLeader;
 
     private void beginGeneration(long nowMillis) {
         generation++;
-hasLeaderReturned = false;
+        hasLeaderReturned = false;
         state = State.SYNCING;
         stateSinceMillis = nowMillis;
         GroupConsumer leader = leader();

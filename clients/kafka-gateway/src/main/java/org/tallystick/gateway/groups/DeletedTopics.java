@@ -1,21 +1,22 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.ledger.governance.Topic;
-import java.util.concurrent.TimeUnit;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.tallystick.gateway.wire.GatewayApp;
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import org.tallystick.gateway.fetch.ReceiptTopics;
-import org.tallystick.client.model.TopicPartition;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
-import java.util.HashSet;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.ledger.governance.Topic;
+
 /** Ends groups' offsets with their topics. Only the governance log's proof of a deletion counts, and no name is used again. Thread-safe. */
 final class DeletedTopics {
     /** The offsets are listed as they are if group 0 does not answer by then. */
@@ -38,7 +39,8 @@ final class DeletedTopics {
     }
 
     /** A commit that also frees their room. It does not wait, so a deletion that it finds counts from the next commit on. */
-    synchronized Map<TopicPartition, Optional<Bookmark>> alsoClearing(Map<TopicPartition, Optional<Bookmark>> commit, Bookmarks stored) {
+    synchronized Map<TopicPartition, Optional<Bookmark>> alsoClearing(
+            Map<TopicPartition, Optional<Bookmark>> commit, Bookmarks stored) {
         Set<String> unused = topicsOf(stored.byPartition().keySet());
         unused.removeIf(topic -> app.topics().isKnownToExist(topic));
         if (lookingInPassing.isDone()) {
@@ -80,7 +82,9 @@ final class DeletedTopics {
         }
         return app.client()
                 .governance()
-                .readProven(catalog -> topics.stream().flatMap(name -> catalog.everCreated(name).stream()).toList())
+                .readProven(catalog -> topics.stream()
+                        .flatMap(name -> catalog.everCreated(name).stream())
+                        .toList())
                 .thenAccept(found -> found.forEach(this::learn))
                 .exceptionally(_ -> null)
                 .completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
@@ -91,7 +95,7 @@ final class DeletedTopics {
             names.add(topic.name());
         } else {
             names.remove(topic.name());
-app.topics().learn(topic);
+            app.topics().learn(topic);
         }
     }
 }

@@ -1,18 +1,17 @@
 package org.tallystick.gateway.groups;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import org.tallystick.client.CommitFacts;
-import java.util.stream.Collectors;
-import org.tallystick.ledger.roster.Names;
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.client.CommitFacts;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
@@ -22,6 +21,7 @@ import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.roster.Names;
 
 /**
  * Turns a {@link PositionWarning}, for which Kafka's protocol has no room, into an answer that skips nothing.
@@ -32,27 +32,30 @@ import org.tallystick.ledger.governance.Right;
 final class DoubtedOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
-    private static final String LOST_NOTE = "Not committed. A recovery has lost the records from here to the committed offset.";
-private static final String ADDED_NOTE =
+    private static final String LOST_NOTE =
+            "Not committed. A recovery has lost the records from here to the committed offset.";
+    private static final String ADDED_NOTE =
             "Not committed. The partition was added to the topic, so this is the start.";
 
     private final GatewayApp app;
     private final LastRecoveries recoveries;
-private final GivenStarts given;
-private final String group;
+    private final GivenStarts given;
+    private final String group;
     private final GroupPositions positions;
     private final Bookmarks saved;
-private final Set<String> begunTopics;
+    private final Set<String> begunTopics;
     private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
 
-    DoubtedOffsets(GatewayApp app, LastRecoveries recoveries, GivenStarts given, String group, GroupPositions positions) {
-this.recoveries = recoveries;
-this.given = given;
+    DoubtedOffsets(
+            GatewayApp app, LastRecoveries recoveries, GivenStarts given, String group, GroupPositions positions) {
+        this.recoveries = recoveries;
+        this.given = given;
         this.app = app;
         this.group = group;
         this.positions = positions;
         this.saved = positions.bookmarks();
-this.begunTopics = saved.byPartition().keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
+        this.begunTopics =
+                saved.byPartition().keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
     }
 
     /** Where a consumer goes on in these partitions. */
@@ -63,7 +66,7 @@ this.begunTopics = saved.byPartition().keySet().stream().map(TopicPartition::top
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
-.thenApply(_ -> saved.with(starts));
+                .thenApply(_ -> saved.with(starts));
     }
 
     /** After a loss, new records take the offsets of those that the group had read. */
@@ -73,18 +76,25 @@ this.begunTopics = saved.byPartition().keySet().stream().map(TopicPartition::top
         if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
             return CompletableFuture.completedFuture(null);
         }
-        return unlessUnreadable(recoveries.of(asked).thenCompose(last -> last.number() <= recovery
-                ? CompletableFuture.completedFuture(null)
-                : partitionOf(asked)
-                        .thenCompose(partition -> app.client().keptUpTo(partition, stored.nextOffset(), recovery))
-                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
+        return unlessUnreadable(recoveries
+                .of(asked)
+                .thenCompose(last -> last.number() <= recovery
+                        ? CompletableFuture.completedFuture(null)
+                        : partitionOf(asked)
+                                .thenCompose(
+                                        partition -> app.client().keptUpTo(partition, stored.nextOffset(), recovery))
+                                .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
     }
 
     private void setBack(TopicPartition asked, long committed, long kept, int recovery) {
         if (kept < committed) {
             LOG.warn(
                     "The group {} of {} had come to offset {} in {}, but a recovery has lost the records from {} on. It goes on there.",
-                    group, app.name(), committed, asked, kept);
+                    group,
+                    app.name(),
+                    committed,
+                    asked,
+                    kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
             given.onSetBack(group, asked, recovery);
         }
@@ -113,7 +123,8 @@ this.begunTopics = saved.byPartition().keySet().stream().map(TopicPartition::top
 
     /** With {@code auto.offset.reset=latest}, a consumer would skip what came to a new partition before it heard of that. */
     private CompletableFuture<Void> startIfAdded(TopicPartition asked) {
-        if (saved.byPartition().containsKey(asked) || !Names.isValid(Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())))) {
+        if (saved.byPartition().containsKey(asked)
+                || !Names.isValid(Objects.requireNonNull(ReceiptTopics.topicBehind(asked.topic())))) {
             return CompletableFuture.completedFuture(null);
         }
         return unlessUnreadable(partitionOf(asked)
@@ -123,14 +134,21 @@ this.begunTopics = saved.byPartition().keySet().stream().map(TopicPartition::top
                         given.onFirstStart(group, asked.topic(), topic.partitionCount());
                     }
                     return positions.isAddedSince(asked.topic(), topic, asked.partition())
-                            ? startOfAdded(asked).thenAccept(start -> starts.put(asked, new Bookmark(start, null, ADDED_NOTE)))
+                            ? startOfAdded(asked)
+                                    .thenAccept(start -> starts.put(asked, new Bookmark(start, null, ADDED_NOTE)))
                             : CompletableFuture.completedFuture(null);
                 }));
     }
 
     /** The group's true position there is 0, so that will do while the partition's nodes are down and cannot say what has expired. */
     private CompletableFuture<Long> startOfAdded(TopicPartition asked) {
-        return recoveries.of(asked).thenCompose(last -> last.isConfirmed() ? startOf(asked) : startOf(asked).exceptionally(_ -> 0L).completeOnTimeout(0L, LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS));
+        return recoveries
+                .of(asked)
+                .thenCompose(last -> last.isConfirmed()
+                        ? startOf(asked)
+                        : startOf(asked)
+                                .exceptionally(_ -> 0L)
+                                .completeOnTimeout(0L, LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS));
     }
 
     private static CompletableFuture<Void> unlessUnreadable(CompletableFuture<Void> step) {
@@ -158,7 +176,8 @@ this.begunTopics = saved.byPartition().keySet().stream().map(TopicPartition::top
     }
 
     private CompletableFuture<TopicPartition> partitionOf(TopicPartition asked) {
-        return Futures.attempt(() -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ));
+        return Futures.attempt(
+                () -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ));
     }
 
     private CompletableFuture<Long> startOf(TopicPartition asked) {

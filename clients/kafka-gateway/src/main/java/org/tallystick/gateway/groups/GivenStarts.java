@@ -1,9 +1,11 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.client.model.TopicPartition;
 import java.util.LinkedHashMap;
-import org.tallystick.client.CommitFacts;
 import java.util.Objects;
+import java.util.SequencedMap;
+import org.tallystick.client.CommitFacts;
+import org.tallystick.client.model.TopicPartition;
+
 /** What consumers were told when they asked for their offsets, kept for their groups' next commits. To forget it only has records read again. Thread-safe. */
 final class GivenStarts {
     private static final int MAX_ENTRIES = 20_000;
@@ -27,7 +29,7 @@ final class GivenStarts {
         bound(setBack);
     }
 
-    private static void bound(LinkedHashMap<?, ?> entries) {
+    private static void bound(SequencedMap<?, ?> entries) {
         if (entries.size() > MAX_ENTRIES) {
             entries.pollFirstEntry();
         }
@@ -40,7 +42,8 @@ final class GivenStarts {
     }
 
     /** A consumer that runs through a recovery goes on committing its old offset, which shows nothing of the new log. */
-    synchronized CommitFacts factsOf(String group, TopicPartition partition, CommitFacts stored, boolean isSameOffset, int lastRecovery) {
+    synchronized CommitFacts factsOf(
+            String group, TopicPartition partition, CommitFacts stored, boolean isSameOffset, int lastRecovery) {
         long hash = ConsumerTrace.hashOf(group);
         boolean isRepeated = isSameOffset
                 && stored.recovery() != CommitFacts.UNKNOWN_RECOVERY

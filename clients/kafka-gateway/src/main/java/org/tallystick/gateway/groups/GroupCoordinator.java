@@ -335,8 +335,7 @@ public final class GroupCoordinator {
         if (groups.size() >= MAX_GROUPS && !groups.containsKey(name)) {
             throw new CoordinatorLoadInProgressException("This app has too many active groups.");
         }
-        return groups.computeIfAbsent(
-                name, this::unjoined);
+        return groups.computeIfAbsent(name, this::unjoined);
     }
 
     private ConsumerGroup unjoined(String name) {

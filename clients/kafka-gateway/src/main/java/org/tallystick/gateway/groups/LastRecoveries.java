@@ -1,15 +1,16 @@
 package org.tallystick.gateway.groups;
 
-import java.util.concurrent.TimeUnit;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.tallystick.gateway.wire.GatewayApp;
+import java.util.concurrent.TimeUnit;
 import org.tallystick.client.CommitFacts;
-import java.util.HashMap;
-import org.tallystick.gateway.fetch.ReceiptTopics;
-import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.model.QueryResult;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Right;
+
 /** The last recovery of each group of nodes, as it was a moment ago. A recovery stops those nodes for far longer. Thread-safe. */
 final class LastRecoveries {
     private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(2);

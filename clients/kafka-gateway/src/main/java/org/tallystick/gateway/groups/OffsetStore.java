@@ -1,20 +1,15 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.client.LagMeter;
-import org.tallystick.client.model.GroupLag;
-import org.tallystick.client.CommitFacts;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -23,14 +18,16 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.tallystick.client.CommitFacts;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
+import org.tallystick.client.LagMeter;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -43,9 +40,9 @@ final class OffsetStore {
     private final GatewayApp app;
     private final Executor thread;
     private final List<TableWriter> tables;
-private final LastRecoveries recoveries;
-private final GivenStarts given = new GivenStarts();
-private final DeletedTopics deleted;
+    private final LastRecoveries recoveries;
+    private final GivenStarts given = new GivenStarts();
+    private final DeletedTopics deleted;
 
     /** For each group that has commits under way, when all of those have ended. */
     private final Map<String, CompletableFuture<?>> committing = new HashMap<>();
@@ -53,8 +50,8 @@ private final DeletedTopics deleted;
     OffsetStore(GatewayApp app, ServingClaim claim, Executor thread) {
         this.app = app;
         this.thread = thread;
-this.recoveries = new LastRecoveries(app);
-this.deleted = new DeletedTopics(app);
+        this.recoveries = new LastRecoveries(app);
+        this.deleted = new DeletedTopics(app);
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))
                 .toList();
@@ -85,7 +82,11 @@ this.deleted = new DeletedTopics(app);
                 .thenComposeAsync(
                         positions -> {
                             noteUseOf(group);
-                            return forConsumers(partitions.isEmpty() ? deleted.leaveOutOf(positions.bookmarks()) : new DoubtedOffsets(app, recoveries, given, group, positions).resolve(partitions));
+                            return forConsumers(
+                                    partitions.isEmpty()
+                                            ? deleted.leaveOutOf(positions.bookmarks())
+                                            : new DoubtedOffsets(app, recoveries, given, group, positions)
+                                                    .resolve(partitions));
                         },
                         thread);
     }
@@ -103,7 +104,11 @@ this.deleted = new DeletedTopics(app);
         var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         return change(
                 group,
-                Futures.forEach(bookmarks.keySet(), partition -> recoveries.of(partition).thenAccept(last -> lastRecoveries.put(partition, last.number())))
+                Futures.forEach(
+                                bookmarks.keySet(),
+                                partition -> recoveries
+                                        .of(partition)
+                                        .thenAccept(last -> lastRecoveries.put(partition, last.number())))
                         .thenApply(_ -> lastRecoveries),
                 before -> deleted.alsoClearing(bookmarks, before));
     }
@@ -112,7 +117,7 @@ this.deleted = new DeletedTopics(app);
     CompletableFuture<Boolean> delete(String group) {
         var cleared = new HashMap<TopicPartition, Optional<Bookmark>>();
         given.onDeleted(group);
-return change(group, CompletableFuture.completedFuture(Map.of()), before -> {
+        return change(group, CompletableFuture.completedFuture(Map.of()), before -> {
                     before.byPartition().keySet().forEach(partition -> cleared.put(partition, Optional.empty()));
                     return cleared;
                 })
@@ -120,11 +125,21 @@ return change(group, CompletableFuture.completedFuture(Map.of()), before -> {
     }
 
     private CompletableFuture<Void> change(
-            String group, CompletableFuture<Map<TopicPartition, Integer>> lastRecoveries, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
+            String group,
+            CompletableFuture<Map<TopicPartition, Integer>> lastRecoveries,
+            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
         var fence = new ReaderFence(app.client(), group, tableOf(group).read());
         CompletableFuture<Void> stored = tableOf(group)
-                .commit(group, fence.before(changes).thenCombine(lastRecoveries, (saved, _) -> saved), changes,
- (partition, facts, isSameOffset) -> given.factsOf(group, partition, facts, isSameOffset, lastRecoveries.resultNow().getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY)))
+                .commit(
+                        group,
+                        fence.before(changes).thenCombine(lastRecoveries, (saved, _) -> saved),
+                        changes,
+                        (partition, facts, isSameOffset) -> given.factsOf(
+                                group,
+                                partition,
+                                facts,
+                                isSameOffset,
+                                lastRecoveries.resultNow().getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY)))
                 .thenCompose(_ -> fence.requireNotCrossed());
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);
@@ -147,8 +162,10 @@ return change(group, CompletableFuture.completedFuture(Map.of()), before -> {
                                 names.stream().sorted().limit(mostGroups).toList(),
                                 name -> tableOf(name)
                                         .read()
-                                        .thenCompose(table -> meter.ofCommits(app.id().name(), name, table))
-                                        .thenAccept(each -> GroupLag.total(each).ifPresent(lag -> lags.put(name, lag)))),
+                                        .thenCompose(table ->
+                                                meter.ofCommits(app.id().name(), name, table))
+                                        .thenAccept(
+                                                each -> GroupLag.total(each).ifPresent(lag -> lags.put(name, lag)))),
                         thread)
                 .thenApply(_ -> lags);
     }

@@ -1,7 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import java.util.function.Predicate;
-import org.tallystick.client.CommitFacts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,11 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.client.CommitFacts;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
@@ -51,7 +51,7 @@ final class TableWriter {
             CompletableFuture<GroupTable> savedNatively,
             Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
             FactSource facts,
-CompletableFuture<Void> done) {}
+            CompletableFuture<Void> done) {}
 
     private final String app;
     private final PositionStore store;
@@ -162,8 +162,9 @@ CompletableFuture<Void> done) {}
     CompletableFuture<Void> commit(
             String group,
             CompletableFuture<GroupTable> savedNatively,
-            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes, FactSource facts) {
-var commit = new Commit(group, savedNatively, changes, facts, new CompletableFuture<>());
+            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
+            FactSource facts) {
+        var commit = new Commit(group, savedNatively, changes, facts, new CompletableFuture<>());
         waiting.add(commit);
         writeWaiting();
         return commit.done;
@@ -235,11 +236,14 @@ var commit = new Commit(group, savedNatively, changes, facts, new CompletableFut
         var before = new GroupPositions(commit.group, table, commit.savedNatively.resultNow());
         Bookmarks stored = before.bookmarks();
         Map<TopicPartition, Optional<Bookmark>> changes = commit.changes.apply(stored);
-        Predicate<TopicPartition> isSameOffset = partition -> Optional.ofNullable(stored.byPartition().get(partition))
+        Predicate<TopicPartition> isSameOffset = partition -> Optional.ofNullable(
+                        stored.byPartition().get(partition))
                 .map(Bookmark::nextOffset)
                 .equals(changes.getOrDefault(partition, Optional.empty()).map(Bookmark::nextOffset));
         Optional<GroupTable> after = before.afterCommit(
-                changes, partition -> commit.facts.of(partition, before.factsOf(partition), isSameOffset.test(partition)), timeMillis);
+                changes,
+                partition -> commit.facts.of(partition, before.factsOf(partition), isSameOffset.test(partition)),
+                timeMillis);
         if (after.isEmpty()) {
             LOG.warn(
                     "The group {} of {} cannot commit: its offsets do not fit in the 1 MiB that it shares with an eighth of"

@@ -67,7 +67,7 @@ public final class MemoryShare {
         return unpacking;
     }
 
-    boolean hasSpare() {
+    public boolean hasSpare() {
         return heldBytes.get() * 3 <= freeBytes.get();
     }
 

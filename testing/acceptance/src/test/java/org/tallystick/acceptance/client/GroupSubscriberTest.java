@@ -1,20 +1,16 @@
 package org.tallystick.acceptance.client;
 
-import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.codec.ByteWriter;
-import java.util.Arrays;
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
-import org.tallystick.client.Register;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +28,7 @@ import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.Publisher;
+import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.ClientException;
@@ -44,6 +41,9 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.NodeInThisJvm;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.node.local.LocalExchange;
 
 /** Subscribers share a topic on four honest members. */
@@ -281,12 +281,14 @@ class GroupSubscriberTest {
         }
         try (var client = TallyClient.connect(exchange.folder().issue(0, "billing"), ClientOptions.DEFAULT)) {
             Message beat;
-            try (var killed = new Reader("deserted"); var registers = client.newSubscriber()) {
+            try (var killed = new Reader("deserted");
+                    var registers = client.newSubscriber()) {
                 pollUntil(() -> killed.partitionCount() == 1, () -> {}, killed);
                 registers.subscribe(Register.briefTopicOf(client.roster().memberName(0)), Start.earliest());
                 beat = Stream.generate(() -> registers.poll(Duration.ofSeconds(1)))
                         .flatMap(List::stream)
-                        .filter(write -> Arrays.equals(write.key(), "subscribers/deserted/desk".getBytes(StandardCharsets.UTF_8)))
+                        .filter(write -> Arrays.equals(
+                                write.key(), "subscribers/deserted/desk".getBytes(StandardCharsets.UTF_8)))
                         .findFirst()
                         .orElseThrow();
             }
@@ -313,7 +315,8 @@ class GroupSubscriberTest {
             pollUntil(() -> share.partitionCount() == 1, () -> {}, share);
             saved.resume(lone, topic, Start.end()).join();
             publish("contested", new ArrayList<>());
-            saved.save(List.of(lone.poll(Duration.ofSeconds(60)).getLast().positionAfter())).join();
+            saved.save(List.of(lone.poll(Duration.ofSeconds(60)).getLast().positionAfter()))
+                    .join();
             Message again = share.subscriber.poll(Duration.ofSeconds(60)).getLast();
 
             assertThatThrownBy(share.subscriber.save(List.of(again.positionAfter()))::join)

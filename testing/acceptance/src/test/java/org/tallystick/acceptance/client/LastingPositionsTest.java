@@ -357,6 +357,22 @@ class LastingPositionsTest {
         assertThat(fresh.savedPositions("billing").load().join().byPartition()).isEqualTo(at(app, 3));
     }
 
+    /** The gateway's table has the count that a thief has left there while that partition's time was 5 s ahead. */
+    @Test
+    void aSaveThatFollowsSuchACountOutlastsTheNextChangeOfKeys() throws Exception {
+        TallyClient own = newKeys(0, "ahead");
+        long aheadMillis = System.currentTimeMillis() + 5000;
+        byte[] commits = tableWithOneRow("billing", new Bookmarks(at("ahead", 1), aheadMillis * 1000));
+        Register gateways = own.appWideRegister("groups/" + GroupTable.indexOf("billing"));
+        gateways.write(commits).join();
+        own.savedPositions("billing").save(at("ahead", 7)).join();
+        Thread.sleep(Math.max(0, aheadMillis - System.currentTimeMillis()));
+        gateways.write(commits).join();
+
+        assertThat(newKeys(0, "ahead").savedPositions("billing").load().join().byPartition())
+                .isEqualTo(at("ahead", 7));
+    }
+
     /** A register's value with one layer, whose one row has one position. */
     private static byte[] tableWithOneRow(String group, Bookmarks bookmarks) throws IOException {
         var changes = new ByteWriter().i64(0).u8(0).u32(1).string(group).bool(true);

@@ -1,31 +1,33 @@
 package org.tallystick.acceptance.kafka;
 
-import org.tallystick.client.TallyClient;
-import org.tallystick.ledger.governance.CreateTopic;
-import org.junit.jupiter.api.AfterEach;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tallystick.client.model.OutgoingMessage;
-import org.tallystick.node.local.LocalNode;
-import org.tallystick.ledger.governance.GrowTopic;
-import org.tallystick.client.model.PublisherOptions;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import org.tallystick.client.model.Start;
-import org.tallystick.client.model.ClientOptions;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.node.local.Founding;
-import java.time.Duration;
-import org.junit.jupiter.api.Tag;
-import java.io.IOException;
-import java.util.Map;
-import java.util.List;
-import org.apache.kafka.common.TopicPartition;
-import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeEach;
+import org.tallystick.node.local.LocalNode;
+
 /** A consumer group's offsets lie in one group of nodes, and something befalls the other. */
 @Tag("split")
 @Timeout(400)
@@ -64,9 +66,16 @@ class OffsetsAcrossGroupsTest {
         assertThat(rig.client.lags(Duration.ofHours(1)))
                 .map(lag -> lag.group() + " " + lag.messages().orElse(-1))
                 .containsExactly("ahead -1", "behind 14", "later 7");
-        assertThatThrownBy(rig.client.savedPositions("ahead").resume(rig.client.newSubscriber(), rig.client.topic(TOPIC).join(), Start.end())::join)
+        assertThatThrownBy(rig.client
+                        .savedPositions("ahead")
+                        .resume(
+                                rig.client.newSubscriber(),
+                                rig.client.topic(TOPIC).join(),
+                                Start.end())::join)
                 .hasMessageContaining("a recovery has lost");
-        assertThat(List.of("ahead", "behind", "later")).map(group -> resumed(group, 0)).containsExactly(5L, 3L, 10L);
+        assertThat(List.of("ahead", "behind", "later"))
+                .map(group -> resumed(group, 0))
+                .containsExactly(5L, 3L, 10L);
         commit("ahead", 10);
         assertThat(resumed("ahead", 0)).as("once it has read the new records").isEqualTo(10);
     }
@@ -77,7 +86,9 @@ class OffsetsAcrossGroupsTest {
         publish(2);
         commit("billing", 1);
         rig.client.growTopic(new GrowTopic(TOPIC, 2, List.of(1))).join();
-        List<LocalNode> down = rig.exchange.local().nodes().stream().filter(node -> node.group() == 1).toList();
+        List<LocalNode> down = rig.exchange.local().nodes().stream()
+                .filter(node -> node.group() == 1)
+                .toList();
         down.forEach(LocalNode::kill);
         try {
             assertThat(List.of(resumed("billing", 0), resumed("billing", 1))).containsExactly(1L, 0L);
@@ -87,11 +98,14 @@ class OffsetsAcrossGroupsTest {
     }
 
     private void createTopicIn(int group) {
-        rig.client.createTopic(new CreateTopic(TOPIC, 1).inGroups(List.of(group))).join();
+        rig.client
+                .createTopic(new CreateTopic(TOPIC, 1).inGroups(List.of(group)))
+                .join();
     }
 
     private void publish(int count) {
-        try (var client = TallyClient.connect(rig.profile, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
+        try (var client = TallyClient.connect(
+                        rig.profile, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
                 var publisher = client.newPublisher(PublisherOptions.DEFAULT)) {
             for (int number = 0; number < count; number++) {
                 publisher.send(OutgoingMessage.ofText(TOPIC, "order")).join();
@@ -101,14 +115,16 @@ class OffsetsAcrossGroupsTest {
 
     private void commit(String group, long offset) {
         try (var consumer = rig.consumer("group.id=" + group)) {
-            consumer.commitSync(Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(offset)), GatewayRig.PATIENCE);
+            consumer.commitSync(
+                    Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(offset)), GatewayRig.PATIENCE);
         }
     }
 
     private long resumed(String group, int index) {
         var partition = new TopicPartition(TOPIC, index);
         try (var consumer = rig.consumer("group.id=" + group)) {
-            return Objects.requireNonNull(consumer.committed(Set.of(partition)).get(partition)).offset();
+            return Objects.requireNonNull(consumer.committed(Set.of(partition)).get(partition))
+                    .offset();
         }
     }
 }

@@ -9,11 +9,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -31,6 +40,7 @@ import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.LocalNode;
 
 /** Group 1 holds both a gateway's claim and the topic, so after a recovery the partition shows which batches are logged. */
 @Tag("split")
@@ -225,6 +235,31 @@ class RecoveredTopicTest {
             client.introduceAs(software);
             return client.produceUntilSettled(
                     "orders", 0, RawKafkaClient.records(Compression.NONE, producer, epoch, sequence, values));
+        }
+    }
+
+    /** The topic may have grown unseen, and a consumer without an offset would go to the end. */
+    @Test
+    void whileGroupZeroIsDownNoConsumerIsToldThatItHasNoOffsetInAnUnknownPartition() throws Exception {
+        try (var consumer = rig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing")) {
+            consumer.commitSync(
+                    Map.of(new org.apache.kafka.common.TopicPartition("orders", 0), new OffsetAndMetadata(0)));
+        }
+        List<LocalNode> down = rig.exchange.local().nodes().stream()
+                .filter(node -> node.group() == 0)
+                .toList();
+        down.forEach(LocalNode::kill);
+        try (var client = new RawKafkaClient(port)) {
+            short version = 3;
+            var asked = new OffsetFetchRequestTopic().setName("orders").setPartitionIndexes(List.of(2));
+            client.send(RawKafkaClient.encode(
+                    new OffsetFetchRequestData().setGroupId("billing").setTopics(List.of(asked)), version));
+            var answer = (OffsetFetchResponse) AbstractResponse.parseResponse(
+                    client.receive(), new RequestHeader(ApiKeys.OFFSET_FETCH, version, "", 1));
+
+            assertThat(Errors.forCode(answer.data().errorCode())).isEqualTo(Errors.NOT_COORDINATOR);
+        } finally {
+            down.forEach(LocalNode::start);
         }
     }
 }

@@ -1,23 +1,17 @@
 package org.tallystick.acceptance.kafka;
 
-import org.tallystick.ledger.governance.Change;
-import org.tallystick.ledger.governance.Decision;
-import org.tallystick.ledger.governance.AppSet;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.tallystick.ledger.governance.Right;
-import org.tallystick.ledger.governance.DeleteTopic;
-import org.tallystick.ledger.governance.SetAccess;
-import java.time.Duration;
-import org.apache.kafka.clients.admin.Admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -44,6 +38,12 @@ import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.LocalExchange;
 
@@ -155,10 +155,14 @@ class ResumedOffsetsTest {
         }
         client.growTopic(ORDERS.topic(), 2).join();
         try (var publisher = client.newPublisher(PublisherOptions.DEFAULT)) {
-            publisher.send(OutgoingMessage.ofText(ORDERS.topic(), "unread").withPartition(1)).join();
+            publisher
+                    .send(OutgoingMessage.ofText(ORDERS.topic(), "unread").withPartition(1))
+                    .join();
         }
 
-        assertThat(client.lags(Duration.ofHours(1))).map(lag -> lag.messages().orElseThrow()).containsExactly(0L, 1L);
+        assertThat(client.lags(Duration.ofHours(1)))
+                .map(lag -> lag.messages().orElseThrow())
+                .containsExactly(0L, 1L);
     }
 
     @Test
@@ -168,7 +172,11 @@ class ResumedOffsetsTest {
         try (var gateway = gatewayOf(profile)) {
             commit(ORDERS.topic());
             enact(new SetAccess(ORDERS.topic(), Right.READ, AppSet.NOBODY));
-            GatewayRig.until("the right had ended", () -> client.spanOfOffsets(ORDERS).handle((_, error) -> error != null).join());
+            GatewayRig.until(
+                    "the right had ended",
+                    () -> client.spanOfOffsets(ORDERS)
+                            .handle((_, error) -> error != null)
+                            .join());
 
             assertThat(gateway.metrics()).doesNotContain("lag_records{");
         }
@@ -184,10 +192,15 @@ class ResumedOffsetsTest {
             }
             enact(new DeleteTopic("old"));
 
-            assertThat(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata().get().keySet())
+            assertThat(admin.listConsumerGroupOffsets(GROUP)
+                            .partitionsToOffsetAndMetadata()
+                            .get()
+                            .keySet())
                     .map(org.apache.kafka.common.TopicPartition::topic)
                     .containsExactly("new");
-            assertThat(client.lags(Duration.ofHours(1))).map(lag -> lag.partition().topic()).containsExactly("new");
+            assertThat(client.lags(Duration.ofHours(1)))
+                    .map(lag -> lag.partition().topic())
+                    .containsExactly("new");
             GatewayRig.until("a commit had freed their room", () -> {
                 commit("new");
                 return client.savedPositions(GROUP).load().join().byPartition().size() == 1;
@@ -220,15 +233,21 @@ class ResumedOffsetsTest {
     }
 
     private void enact(Change change) {
-        Decision opened = client.governance().propose(exchange.folder().authority(0), "for the test", change).join();
+        Decision opened = client.governance()
+                .propose(exchange.folder().authority(0), "for the test", change)
+                .join();
         for (int member = 1; member < 3; member++) {
-            client.governance().vote(exchange.folder().authority(member), opened.motion().digest(), true).join();
+            client.governance()
+                    .vote(exchange.folder().authority(member), opened.motion().digest(), true)
+                    .join();
         }
     }
 
     private void commit(String topic) {
         try (var consumer = consumer()) {
-            consumer.commitSync(Map.of(new org.apache.kafka.common.TopicPartition(topic, 0), new OffsetAndMetadata(0)), GatewayRig.PATIENCE);
+            consumer.commitSync(
+                    Map.of(new org.apache.kafka.common.TopicPartition(topic, 0), new OffsetAndMetadata(0)),
+                    GatewayRig.PATIENCE);
         }
     }
 

@@ -84,8 +84,10 @@ class OldFoldersTest {
             sample.exchange.startAll();
             Path further = sample.folder.resolve(profile);
 
-            assertThat(sample.tally("lag --group readers --since 1970-01-01T00:00:00Z --profile " + further).out()).containsPattern("twice +customs.notices +0 +6 ");
-for (int next = position; next < position + 2; next++) {
+            assertThat(sample.tally("lag --group readers --since 1970-01-01T00:00:00Z --profile " + further)
+                            .out())
+                    .containsPattern("twice +customs.notices +0 +6 ");
+            for (int next = position; next < position + 2; next++) {
                 assertThat(sample.tally("subscribe customs.notices --group readers --max 1 --profile " + further)
                                 .succeeded()
                                 .lines())
