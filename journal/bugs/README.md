@@ -495,6 +495,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [what-a-revoked-key-did-to-positions](what-a-revoked-key-did-to-positions.md) | What a revoked key had done to positions went unreported, or could not be undone |
 | [a-sender-could-spoil-its-receipt](a-sender-could-spoil-its-receipt.md) | A sender could make the receipt of its own message read as a forgery |
 | [bug-core-202](bug-core-202.md) | CORE-202: one app froze every node with forged recovery records |
+| [bug-kb-4](bug-kb-4.md) | KB-4: one damaged block made a recovery lose intact messages unseen |
+| [bug-ops-203](bug-ops-203.md) | OPS-203: once a member was replaced, nobody could sign the last recovery again |
+| [bug-ops-212](bug-ops-212.md) | OPS-212: `sign` showed no lost decisions although a receipt proved them |
+| [bug-ops-211](bug-ops-211.md) | OPS-211: one member could steer a recovery by emptying the others' copies of the governance log |
 
 ## Tests, benchmarks and the promise check
 

@@ -31,3 +31,10 @@ A folder that is copied together with its mark goes on, because users copy whole
 The files are rewritten in place, since a rename would force a commit of the file system's journal, which the node's own syncs wait for. That cost was not measured.
 
 **Tests.** `RollbackMarkTest`, and `HaltedGroupTest` on real processes.
+
+## Receipts further below the base
+
+A model that listed the known bugs pointed out that `sign` still passed over those in silence. It now names each. `supply` adds the certified header that its log holds at each receipt's height, and a rival proves the loss by itself.
+A matching header proves nothing, since a liar can copy it from the receipt. So it takes the signed file of the signer's own node, or those of f + 1 members.
+
+**Test.** `ReceiptsInARecoveryTest.oneFarBelowTheEndOfItsLogIsNamedUntilTheMembersHaveShownThatHeight`.

@@ -61,7 +61,7 @@ final class RecoverCommand {
             @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder)
             throws IOException {
         NodeRecovery node = nodeOf(config, folder);
-        long bytes = node.supply();
+        long bytes = node.supply(RecoveryReceipts.in(folder, node.roster()).values());
         System.out.println(
                 "Wrote " + node.batchesFile() + ", " + SafeText.count(bytes, "byte") + ". Send it to every member.");
     }

@@ -8,19 +8,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.model.Receipt;
 import org.tallystick.config.AtomicFile;
 import org.tallystick.config.CharterFile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.RecoveryPlan;
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.proof.CertifiedHeader;
-import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.recovery.RecoveryReview;
@@ -78,8 +73,12 @@ final class RecoverSignCommand implements Callable<Integer> {
         Roster roster = RosterFile.readSigned(rosterFile);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int signer = GovernanceOptions.memberOf(authority, authorityFile, roster);
-        var review = new RecoveryReview(folder, group -> withGroup(roster, group), signer, receipts(roster));
-        review.receiptsLeftOut().forEach(RecoverSignCommand::leaveOut);
+        var review = new RecoveryReview(
+                folder, group -> withGroup(roster, group), signer, RecoveryReceipts.in(folder, roster));
+        review.receiptsLeftOut().forEach(RecoveryReceipts::leaveOut);
+        if (!review.isApproved()) {
+            review.copiesNotCounted().forEach(problem -> System.err.println(SafeText.printable(problem + ".")));
+        }
         show(review, roster);
         requireComplete(review, roster, signer);
         requireGovernanceCopies(review, roster);
@@ -107,32 +106,6 @@ final class RecoverSignCommand implements Callable<Integer> {
         return CharterFile.addTo(roster, charters, group);
     }
 
-    private Map<Path, CertifiedHeader> receipts(Roster roster) throws IOException {
-        var proofs = new TreeMap<Path, CertifiedHeader>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.receipt")) {
-            for (Path file : files) {
-                try {
-                    InvalidProofException.check(Files.isRegularFile(file), "it is not a file");
-                    InvalidProofException.check(
-                            Files.size(file) <= Limits.MAX_FRAME_BYTES, "it is too long for a receipt");
-                    proofs.put(
-                            file,
-                            Receipt.verified(Files.readAllBytes(file), roster)
-                                    .proof()
-                                    .batch());
-                } catch (InvalidProofException e) {
-                    leaveOut(file, String.valueOf(e.getMessage()));
-                }
-            }
-        }
-        return proofs;
-    }
-
-    /** A receipt adds no batch to the plan, so a bad one is no reason to refuse. */
-    private static void leaveOut(Path receipt, String reason) {
-        System.err.println(SafeText.printable(receipt + " is left out, because " + reason + "."));
-    }
-
     private static void show(RecoveryReview review, Roster roster) {
         RecoveryPlan plan = review.plan();
         System.out.println("Recovery " + plan.number() + " of group " + plan.group() + ", plan " + plan.fingerprint());
@@ -146,14 +119,26 @@ final class RecoverSignCommand implements Callable<Integer> {
                     SafeText.printable(review.shortcomings().getOrDefault(member, "")));
         }
         table.print();
+        for (int group = 1; group <= GroupTree.MAX_CHILDREN; group++) {
+            for (Map.Entry<Integer, Long> copy :
+                    review.governanceCopiesFrom(group).entrySet()) {
+                System.out.println("The governance log of " + roster.memberName(copy.getKey()) + " in group " + group
+                        + " ends at height " + copy.getValue() + ".");
+            }
+        }
+        review.receiptsInDoubt()
+                .forEach((receipt, reason) -> System.out.println(
+                        SafeText.printable(receipt + " is not known to be kept, because " + reason + ".")));
         review.losses().forEach(loss -> System.out.println(RecoverCommand.describe(loss)));
         System.out.println("Partitions with batches: " + review.partitions() + ". Partitions with a loss: "
-                + plan.lossCount() + ".");
+                + review.losses().size() + ".");
     }
 
     /** Each member that the plan does without must be named, so that a liar's gap cannot hide an honest member's. */
     private void requireComplete(RecoveryReview review, Roster roster, int signer) {
-        if (review.shortcomings().containsKey(signer) && !review.strayed().contains(signer)) {
+        if (review.shortcomings().containsKey(signer)
+                && !review.strayed().contains(signer)
+                && !review.damaged().contains(signer)) {
             throw new CommandException(
                     "Nothing was signed, because the plan lacks what your own node holds. If its report is valid,"
                             + " run `tally recover supply` there. If not, check that your roster is of the latest epoch."
@@ -197,7 +182,7 @@ final class RecoverSignCommand implements Callable<Integer> {
      * lack, and the groups further down have theirs from those. Of f + 1 members' copies one is honest.
      */
     private void requireGovernanceCopies(RecoveryReview review, Roster roster) {
-        if (review.plan().group() != GroupTree.ROOT || doesWithoutOtherGroups) {
+        if (review.plan().group() != GroupTree.ROOT || doesWithoutOtherGroups || review.isApproved()) {
             return;
         }
         int needed = roster.group(0).maxFaulty() + 1;
@@ -205,8 +190,9 @@ final class RecoverSignCommand implements Callable<Integer> {
         for (int group = 1; group <= GroupTree.MAX_CHILDREN; group++) {
             boolean exists = group <= review.children()
                     || (charters != null && Files.exists(CharterFile.pathIn(charters, group)));
-            if (exists && review.governanceCopiesFrom(group) < needed) {
-                lacking.add(review.governanceCopiesFrom(group) + " from group " + group);
+            int copies = review.governanceCopiesFrom(group).size();
+            if (exists && copies < needed) {
+                lacking.add(copies + " from group " + group);
             }
         }
         if (!lacking.isEmpty()) {

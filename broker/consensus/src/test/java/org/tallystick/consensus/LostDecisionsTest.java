@@ -137,13 +137,12 @@ class LostDecisionsTest {
         damaged.add(PARTITION);
 
         var supplied = new ArrayList<SuppliedRange>();
-        var named = new ArrayList<Integer>();
-        stopped.supplyIntact(planner, supplied::add, (partition, _) -> named.add(partition));
+        stopped.supply(planner, supplied::add);
         for (SuppliedRange range : supplied) {
             planner.addSupplied(member, range);
         }
 
-        assertThat(named).containsExactly(PARTITION);
+        assertThat(stopped.damage()).containsOnlyKeys(PARTITION);
         assertThat(planner.plan().bases().of(intact).height()).isEqualTo(1);
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -105,11 +106,12 @@ class ReportMarkTest {
         for (int member = 1; member < files.size(); member++) {
             new NodeRecovery(NodeConfig.read(files.configFile(member)), root.resolve("recovery"), _ -> {}).report(1);
         }
-        assertThatThrownBy(() -> recoveryIn("disk/old").supply()).hasMessageContaining("`tally recover report` first");
+        assertThatThrownBy(() -> recoveryIn("disk/old").supply(List.of()))
+                .hasMessageContaining("`tally recover report` first");
         recoveryIn("disk/empty").report(1);
 
         NodeRecovery old = recoveryIn("disk/old");
-        old.supply();
+        old.supply(List.of());
 
         assertThat(old.batchesFile()).exists();
         assertThatThrownBy(() -> checkAsAtStart(configFor("disk/old"))).hasMessageContaining("reported for recovery 1");

@@ -43,6 +43,7 @@ import org.tallystick.ledger.roster.Roster;
  * @param enacted the last recovery that the node knows. This is its bare word
  * @param lastPlaced in group 0, the last placement that its governance log states, or null if there is none
  * @param children in group 0, how many groups follow it directly, by its governance log. This too is its bare word
+ * @param unreadable the locks of the partitions whose last batches are damaged, and whose claims therefore end earlier
  */
 public record NodeReport(
         int group,
@@ -52,7 +53,8 @@ public record NodeReport(
         List<Claim> claims,
         RecoveryBases enacted,
         @Nullable PlacementProof lastPlaced,
-        int children)
+        int children,
+        List<QuorumProof> unreadable)
         implements Encodable {
     /**
      * @param head the last certified batch, or null if there is none
@@ -171,6 +173,7 @@ public record NodeReport(
 
     public NodeReport {
         claims = List.copyOf(claims);
+        unreadable = List.copyOf(unreadable);
         RecoveryPlan.requireNumber(number);
         require(children >= 0 && children <= GroupTree.MAX_CHILDREN, "a report names too many groups");
         for (int i = 1; i < claims.size(); i++) {
@@ -181,7 +184,7 @@ public record NodeReport(
     }
 
     public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
-        this(group, member, number, counter, claims, enacted, null, 0);
+        this(group, member, number, counter, claims, enacted, null, 0, List.of());
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
@@ -193,7 +196,8 @@ public record NodeReport(
         return Sha256.hash(Sha256.Domain.RECOVERY, bytes, 0, bytes.length);
     }
 
-    static NodeReport read(ByteReader in) {
+    /** Only a signature may follow. */
+    private static NodeReport read(ByteReader in) {
         return new NodeReport(
                 in.u16(),
                 in.u8(),
@@ -202,7 +206,10 @@ public record NodeReport(
                 in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, Claim::read),
                 RecoveryBases.read(in),
                 in.optional(PlacementProof::read),
-                in.u8());
+                in.u8(),
+                in.remaining() > Signature.BYTES
+                        ? in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, QuorumProof::read)
+                        : List.of());
     }
 
     @Override
@@ -215,5 +222,8 @@ public record NodeReport(
                 .put(enacted)
                 .optional(lastPlaced)
                 .u8(children);
+        if (!unreadable.isEmpty()) {
+            out.list(unreadable);
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -189,6 +190,7 @@ public final class RecoveryPlanner {
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
     private int children;
+    private long governanceInReceipts;
 
     public RecoveryPlanner(Roster roster, int group, int number) {
         this.roster = roster;
@@ -233,7 +235,16 @@ public final class RecoveryPlanner {
         for (NodeReport.Claim claim : report.claims()) {
             verified.add(new Holding(member, claim, claim.verify(verifier, group)));
         }
+        var unreadable = new ArrayList<Leaf>();
+        for (QuorumProof lock : report.unreadable()) {
+            verifier.verifyQuorum(group, lock);
+            if (NodeReport.Claim.hasAnHonestVote(lock, verifier, group)) {
+                unreadable.add(lock.leaf());
+            }
+        }
         addPlacement(report.lastPlaced());
+        // Like a receipt, such a lock comes without batches, and can only show a loss.
+        unreadable.forEach(leaf -> receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher));
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         enacted.put(member, report.enacted());
         children = Math.max(children, report.children());
@@ -331,6 +342,23 @@ public final class RecoveryPlanner {
         }
     }
 
+    /** Those of its batches that lie above the height, if they begin right there and are proven. */
+    public Optional<CertifiedRange> provenAfter(int partition, long height, SuppliedRange other)
+            throws InvalidProofException {
+        CertifiedRange range = other.range();
+        if (range.partition() != partition
+                || range.first().height() > height + 1
+                || range.last().height() <= height
+                || !other.isProven(verifier, group)) {
+            return Optional.empty();
+        }
+        return Optional.of(new CertifiedRange(
+                range.batches().stream()
+                        .filter(batch -> batch.height() > height)
+                        .toList(),
+                range.certificate()));
+    }
+
     /** The bases of each earlier recovery on which the reports agree. There is no plan that rests on any other. */
     private Map<Long, RecoveryBases> undisputed() {
         if (undisputed == null) {
@@ -358,6 +386,11 @@ public final class RecoveryPlanner {
                     .computeIfAbsent(leaf.partition(), _ -> new ArrayList<>())
                     .add(proof);
         }
+    }
+
+    /** Takes the governance height that a verified receipt of any group names. It can only show a loss. */
+    public void addNamedGovernance(long height) {
+        governanceInReceipts = Math.max(governanceInReceipts, height);
     }
 
     /**
@@ -420,7 +453,10 @@ public final class RecoveryPlanner {
                         .ifPresent(height -> losses.add(new RecoveryPlan.Loss(partition, base.height(), height)));
             }
         }
-        long lostHeight = group == GroupTree.ROOT ? lostGovernance(governance, namedHeight, losses) : 0;
+        if (group == GroupTree.ROOT) {
+            addLostGovernance(governance.leaf, Math.max(namedHeight, governanceInReceipts), losses);
+        }
+        long lostHeight = group == GroupTree.ROOT && namedHeight > governance.leaf.height() ? namedHeight : 0;
         var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight, keyEpochOf(roster, group));
         requireNoLostHeadPassesAsKept(kept);
         var plan = new RecoveryPlan(
@@ -431,7 +467,7 @@ public final class RecoveryPlanner {
                 losses.size(),
                 losses.subList(0, Math.min(losses.size(), RecoveryPlan.MAX_LISTED_LOSSES)));
         if (group == GroupTree.ROOT) {
-            int epoch = approved.contains(plan) ? epochBeforeThisRecovery() : roster.epoch();
+            int epoch = approved.stream().anyMatch(plan::keepsTheSameAs) ? epochBeforeThisRecovery() : roster.epoch();
             requireChangeKept(epoch, governance.leaf, governance.epoch);
         }
         strayed.addAll(strayedFrom(kept));
@@ -473,20 +509,18 @@ public final class RecoveryPlanner {
     }
 
     /**
-     * A quorum votes for a batch only once it has the governance height which that names. So a base that names more than is kept
-     * proves a loss, which this adds. Returns that height, or else 0.
+     * A quorum votes for a batch only once it has the governance height which that names. So a batch that names more than is kept
+     * proves a loss.
      */
-    private long lostGovernance(Candidate governance, long namedHeight, List<RecoveryPlan.Loss> losses) {
+    private static void addLostGovernance(Leaf base, long namedHeight, List<RecoveryPlan.Loss> losses) {
         int log = Catalog.GOVERNANCE_PARTITION;
-        Leaf base = governance.leaf;
         if (namedHeight <= base.height()) {
-            return 0;
+            return;
         }
         long listed = !losses.isEmpty() && losses.getFirst().partition() == log
                 ? losses.removeFirst().provenHeight()
                 : 0;
         losses.addFirst(new RecoveryPlan.Loss(log, base.height(), Math.max(listed, namedHeight)));
-        return namedHeight;
     }
 
     /**

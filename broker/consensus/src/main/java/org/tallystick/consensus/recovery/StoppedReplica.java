@@ -1,12 +1,16 @@
 package org.tallystick.consensus.recovery;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Anchors;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -27,11 +31,13 @@ import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.GroupTree;
@@ -41,6 +47,12 @@ import org.tallystick.ledger.roster.Seat;
 /** The disk of a node that is not running, as a recovery reads and changes it. Make one for each step. */
 public final class StoppedReplica {
     private static final int RANGE_BYTES = Limits.MIB;
+
+    /** What other members have supplied. */
+    public interface Spares {
+        /** Proven batches that begin just above that height. */
+        Optional<CertifiedRange> after(int partition, long height);
+    }
 
     private final Seat seat;
     private final JournalRecord.RecoveryStatus status;
@@ -52,6 +64,8 @@ public final class StoppedReplica {
 
     /** Those that its group orders. */
     private final List<RecoveredPartition> partitions;
+
+    private final SortedMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
 
     public StoppedReplica(Seat seat, RecoveredState recovered, Journal journal, History history) {
         this.seat = seat;
@@ -69,6 +83,11 @@ public final class StoppedReplica {
 
     public JournalRecord.RecoveryStatus status() {
         return status;
+    }
+
+    /** By partition, what cut this step short there. Damage ends only its own partition, since this disk may hold the only copy of the others (P1). */
+    public SortedMap<Integer, DamagedHistoryException> damage() {
+        return Collections.unmodifiableSortedMap(damage);
     }
 
     /** Halts the node, durably, and only then signs. Asking again for the same number gives the same report. */
@@ -98,6 +117,10 @@ public final class StoppedReplica {
                 .filter(stored -> stored.lock() != null)
                 .map(this::claimOf)
                 .toList();
+        List<QuorumProof> unreadable = partitions.stream()
+                .filter(stored -> damage.containsKey(stored.partition()))
+                .flatMap(stored -> Stream.ofNullable(stored.lock()))
+                .toList();
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
         journal.appendAndSync(List.of(status.withReport(number, reportCounter)));
         return new NodeReport(
@@ -110,7 +133,8 @@ public final class StoppedReplica {
                         lastPlaced,
                         seat.ordersGovernance()
                                 ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance))
-                                : 0)
+                                : 0,
+                        unreadable)
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 
@@ -121,6 +145,9 @@ public final class StoppedReplica {
                     .orElse(null);
         } catch (InvalidProofException e) {
             throw new DamagedHistoryException("A checkpoint of the governance log is false", e);
+        } catch (DamagedHistoryException e) {
+            damage.putIfAbsent(Catalog.GOVERNANCE_PARTITION, e);
+            return null;
         }
     }
 
@@ -136,8 +163,9 @@ public final class StoppedReplica {
             path.addFirst(batch);
         }
         List<Batch> above = SuppliedRange.continuing(head, path);
-        return new NodeReport.Claim(
-                stored.partition(), headProofOf(head), above.isEmpty() ? null : new LockChain(lock, above));
+        CertifiedHeader proof = lastIntactUpTo(head);
+        boolean followsProof = !above.isEmpty() && !damage.containsKey(stored.partition());
+        return new NodeReport.Claim(stored.partition(), proof, followsProof ? new LockChain(lock, above) : null);
     }
 
     private ChainHead headOf(RecoveredPartition stored) {
@@ -145,43 +173,64 @@ public final class StoppedReplica {
                 stored.certified(), ChainHead.genesis(seat.roster().exchange(), stored.partition()));
     }
 
-    private @Nullable CertifiedHeader headProofOf(ChainHead head) {
-        if (head.height() == 0) {
-            return null;
+    /** The head's own proof, unless that is damaged. */
+    private @Nullable CertifiedHeader lastIntactUpTo(ChainHead head) {
+        int partition = head.partition();
+        long lowest = Math.max(1, Math.min(head.height(), history.startHeight(partition) + 1));
+        for (long height = head.height(); height >= lowest; height--) {
+            try {
+                CertifiedRange last = read(partition, height - 1);
+                return CertifiedHeader.of(last, last.batches().size() - 1);
+            } catch (DamagedHistoryException e) {
+                damage.putIfAbsent(partition, e);
+            }
         }
-        CertifiedRange last = read(head.partition(), head.height() - 1);
-        return CertifiedHeader.of(last, last.batches().size() - 1);
+        return null;
     }
 
+    /** Damage further on must not take the intact batches before it along. */
     private CertifiedRange read(int partition, long afterHeight) {
-        return anchors.addTo(history.read(partition, afterHeight, RANGE_BYTES)
+        try {
+            return read(partition, afterHeight, RANGE_BYTES);
+        } catch (DamagedHistoryException e) {
+            return read(partition, afterHeight, 1);
+        }
+    }
+
+    private CertifiedRange read(int partition, long afterHeight, int softLimitBytes) {
+        return anchors.addTo(history.read(partition, afterHeight, softLimitBytes)
                 .orElseThrow(() -> new DamagedHistoryException("A batch below the head is missing", null)));
     }
 
-    /** Hands out the certified batches that lie above the floors of these reports. Throws at the first that is damaged. */
-    public void supply(RecoveryPlanner reports, Consumer<SuppliedRange> out) {
-        partitions.forEach(stored -> supplyOne(stored, reports, out));
+    /** What its log holds at the height of that batch. Empty if it has nothing there that can be read. */
+    public Optional<CertifiedHeader> headerBeside(BatchHeader other) {
+        try {
+            return other.height() > history.startHeight(other.partition())
+                    ? Optional.of(CertifiedHeader.of(read(other.partition(), other.height() - 1, 1), 0))
+                    : Optional.empty();
+        } catch (DamagedHistoryException e) {
+            return Optional.empty();
+        }
     }
 
-    /**
-     * Like {@link #supply}, but damage ends only its own partition, since this disk may hold the only copy of the others (P1).
-     *
-     * @param onDamage is told each partition that is cut short, and why
-     */
-    public void supplyIntact(
-            RecoveryPlanner reports,
-            Consumer<SuppliedRange> out,
-            BiConsumer<Integer, DamagedHistoryException> onDamage) {
+    /** Hands out the certified batches that lie above the floors of these reports, in each partition up to its {@link #damage}. */
+    public void supply(RecoveryPlanner reports, Consumer<SuppliedRange> out) {
+        supply(reports, (_, _) -> Optional.empty(), out);
+    }
+
+    /** The same, but it goes on behind any damage that other members' batches bridge. */
+    public void supply(RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
         for (RecoveredPartition stored : partitions) {
             try {
-                supplyOne(stored, reports, out);
+                supplyOne(stored, reports, spares, out);
             } catch (DamagedHistoryException e) {
-                onDamage.accept(stored.partition(), e);
+                damage.put(stored.partition(), e);
             }
         }
     }
 
-    private void supplyOne(RecoveredPartition stored, RecoveryPlanner reports, Consumer<SuppliedRange> out) {
+    private void supplyOne(
+            RecoveredPartition stored, RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
         int partition = stored.partition();
         long floor = reports.floorHeight(partition);
         long end = history.height(partition);
@@ -194,12 +243,21 @@ public final class StoppedReplica {
                 out.accept(new SuppliedRange(null, last));
             }
         }
-        for (long height = floor; height < end; ) {
+        supplyAbove(partition, floor, spares, out);
+    }
+
+    private void supplyAbove(int partition, long floor, Spares spares, Consumer<SuppliedRange> out) {
+        for (long height = floor; height < history.height(partition); ) {
             LogStart start = height < history.startHeight(partition)
                     ? history.logStart(partition).orElseThrow()
                     : null;
-            CertifiedRange range =
-                    read(partition, start == null ? height : start.snapshot().height());
+            long after = start == null ? height : start.snapshot().height();
+            CertifiedRange range;
+            try {
+                range = read(partition, after);
+            } catch (DamagedHistoryException e) {
+                range = spares.after(partition, after).orElseThrow(() -> e);
+            }
             out.accept(new SuppliedRange(start, range));
             height = range.last().height();
         }
@@ -207,11 +265,10 @@ public final class StoppedReplica {
 
     /** Hands out its copy of the governance log, for a recovery of group 0 that may otherwise lose what this group has acted on. */
     public void supplyGovernance(Consumer<SuppliedRange> out) {
-        int log = Catalog.GOVERNANCE_PARTITION;
-        for (long height = 0; height < history.height(log); ) {
-            CertifiedRange range = read(log, height);
-            out.accept(new SuppliedRange(null, range));
-            height = range.last().height();
+        try {
+            supplyAbove(Catalog.GOVERNANCE_PARTITION, 0, (_, _) -> Optional.empty(), out);
+        } catch (DamagedHistoryException e) {
+            damage.put(Catalog.GOVERNANCE_PARTITION, e);
         }
     }
 
@@ -266,17 +323,21 @@ public final class StoppedReplica {
     }
 
     private void requireKept(RecoveredPartition stored, RecoveryBases bases) {
-        CertifiedHeader head = headProofOf(headOf(stored));
-        if (head != null && bases.givesUp(head.certificate().leaf())) {
+        ChainHead head = headOf(stored);
+        if (head.height() == 0) {
+            return;
+        }
+        CertifiedHeader proof = lastIntactUpTo(head);
+        // A damaged certificate is of no later view than the lock.
+        long view = proof != null && proof.header().height() == head.height()
+                ? proof.view()
+                : Objects.requireNonNull(stored.lock()).leaf().view();
+        if (bases.givesUp(new Leaf(stored.partition(), view, head.height(), head.hash()))) {
             throw new RecoveryRefusedException("Nothing was done. In partition ID " + stored.partition()
                     + " this node holds certified batches up to height "
-                    + head.header().height()
+                    + head.height()
                     + ", and the recovery keeps only "
-                    + bases.basesAfter(
-                                    stored.partition(),
-                                    head.certificate().leaf().view())
-                            .getLast()
-                            .height()
+                    + bases.basesAfter(stored.partition(), view).getLast().height()
                     + ". If nobody has published since, a recovery with a higher number and this node's report saves them."
                     + " Otherwise keep the data folder as their only copy, and start the node with an empty one.");
         }

@@ -1,13 +1,17 @@
 package org.tallystick.node.recovery;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
@@ -23,7 +27,10 @@ import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.FirstStart;
 import org.tallystick.node.NodeConfig;
@@ -64,6 +71,10 @@ public final class NodeRecovery {
         this.notes = notes;
     }
 
+    public Roster roster() {
+        return seat.roster();
+    }
+
     public Path reportFile() {
         return folder.file(seat.member(), RecoveryFolder.Kind.REPORT);
     }
@@ -93,6 +104,10 @@ public final class NodeRecovery {
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
+            requireNoDamage(
+                    replica,
+                    "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
+                    "Then send the report to every member all the same, and run `tally recover supply` when `sign` asks for it.");
             return new Reported(
                     signed.report().digest(),
                     signed.report().claims().size(),
@@ -100,18 +115,24 @@ public final class NodeRecovery {
         });
     }
 
-    /** Writes the certified batches that too few of the folder's reports reach. Returns the size of the file. */
-    public long supply() throws IOException {
+    /**
+     * Writes the certified batches that too few of the folder's reports reach, and what the log holds at the heights of these receipts.
+     * Returns the size of the file.
+     */
+    public long supply(Collection<ShownReceipt> receipts) throws IOException {
         if (config.cold() != null) {
             var _ = onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered()));
         }
         return onStoppedNode(replica -> {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
-                return Files.size(folder.write(
-                        seat.member(),
+                int number = folder.statedReportOf(seat.member()).orElseThrow().number();
+                return writeSupply(
+                        replica,
                         RecoveryFolder.Kind.governanceIn(seat.groupId()),
-                        out -> replica.supplyGovernance(out::accept)));
+                        number,
+                        replica::supplyGovernance,
+                        List.of());
             }
             int number = numberToSupplyFor(replica.status());
             if (number == 0) {
@@ -128,7 +149,20 @@ public final class NodeRecovery {
                                 + number
                                 + ". Copy all members' reports there first.");
             }
-            return writeBatches(replica, planner);
+            List<CertifiedHeader> besideReceipts = receipts.stream()
+                    .flatMap(receipt -> Stream.of(
+                            receipt.batch().header(), receipt.checkpoint().header()))
+                    .filter(header -> header.group() == seat.groupId())
+                    .distinct()
+                    .flatMap(header -> replica.headerBeside(header).stream())
+                    .toList();
+            return writeSupply(
+                    replica,
+                    RecoveryFolder.Kind.BATCHES,
+                    number,
+                    out -> replica.supply(
+                            planner, (partition, height) -> suppliedAfter(partition, height, planner), out),
+                    besideReceipts);
         });
     }
 
@@ -145,25 +179,60 @@ public final class NodeRecovery {
         return Math.max(stated, status.isHalted() ? status.reportedFor() : 0);
     }
 
-    /** Damage fails the command, so that nobody overlooks it, but only once all that is intact has been written. */
-    private long writeBatches(StoppedReplica replica, RecoveryPlanner planner) throws IOException {
-        var damaged = new ArrayList<Integer>();
-        Path file = folder.write(
-                seat.member(),
-                RecoveryFolder.Kind.BATCHES,
-                out -> replica.supplyIntact(planner, out::accept, (partition, damage) -> {
-                    damaged.add(partition);
-                    notes.accept(
-                            "Partition ID " + partition + " is supplied only up to its damage. " + firstLineOf(damage));
-                }));
-        if (!damaged.isEmpty()) {
-            throw new ConfigException(
-                    file + " is incomplete. It has all but the partitions named above, and those up to their damage."
-                            + indexAdvice()
-                            + " Then send the file to every member all the same, and ask them all to supply."
-                            + " What nobody supplies is lost, and `sign` may show that only with a receipt.");
-        }
+    private long writeSupply(
+            StoppedReplica replica,
+            RecoveryFolder.Kind kind,
+            int number,
+            Consumer<Consumer<SuppliedRange>> ranges,
+            List<CertifiedHeader> headers)
+            throws IOException {
+        Path file = new SupplyFile(folder, seat.member(), kind)
+                .write(
+                        seat.roster().exchange(),
+                        number,
+                        config.keys().signing(),
+                        out -> {
+                            ranges.accept(out);
+                            return replica.damage().isEmpty();
+                        },
+                        headers);
+        requireNoDamage(
+                replica,
+                file + " is incomplete. It has all but the partitions named above, and those up to their damage.",
+                "Then send the file to every member all the same, and ask them all to supply. Run this again with their files in the"
+                        + " folder, since those may bridge the damage. What nobody supplies is lost.");
         return Files.size(file);
+    }
+
+    /** Batches from the folder's files that can stand in for damaged ones. */
+    private Optional<CertifiedRange> suppliedAfter(int partition, long height, RecoveryPlanner planner) {
+        var found = new ArrayList<CertifiedRange>();
+        try {
+            for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
+                        .read(
+                                next -> {
+                                    if (found.isEmpty()) {
+                                        planner.provenAfter(partition, height, next)
+                                                .ifPresent(found::add);
+                                    }
+                                },
+                                _ -> {});
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return found.stream().findFirst();
+    }
+
+    /** Damage fails the command, so that nobody overlooks it, but only once all that is intact has been written. */
+    private void requireNoDamage(StoppedReplica replica, String outcome, String nextSteps) {
+        replica.damage()
+                .forEach((partition, damage) -> notes.accept(
+                        "Partition ID " + partition + " is used only up to its damage. " + firstLineOf(damage)));
+        if (!replica.damage().isEmpty()) {
+            throw new ConfigException(outcome + indexAdvice() + " " + nextSteps);
+        }
     }
 
     /** The index may be all that still locates the blocks of a damaged history file, so it is rebuilt only in a copy (P1). */
@@ -219,7 +288,8 @@ public final class NodeRecovery {
             for (RecoveryImport.Pass pass : into.passes()) {
                 for (RecoveryFolder.Kind kind : supplies) {
                     for (int member : folder.membersWith(kind)) {
-                        folder.read(member, kind, SuppliedRange::read, pass::addSupplied)
+                        new SupplyFile(folder, member, kind)
+                                .read(pass::addSupplied, _ -> {})
                                 .ifPresent(problems::add);
                     }
                 }

@@ -108,9 +108,20 @@ public final class RecoveryFolder {
         return path.resolve(roster.memberName(member) + "." + kind.extension());
     }
 
+    /** The folder of a recovery is used again after members have been replaced, so a file may bear any name that the seat has had. */
+    private Path existing(int member, Kind kind) {
+        return IntStream.iterate(roster.epoch(), epoch -> epoch >= 0, epoch -> epoch - 1)
+                .mapToObj(epoch -> roster.memberNameIn(epoch, member))
+                .distinct()
+                .map(name -> path.resolve(name + "." + kind.extension()))
+                .filter(Files::exists)
+                .findFirst()
+                .orElse(file(member, kind));
+    }
+
     List<Integer> membersWith(Kind kind) {
         return IntStream.range(0, roster.members().size())
-                .filter(member -> Files.exists(file(member, kind)))
+                .filter(member -> Files.exists(existing(member, kind)))
                 .boxed()
                 .toList();
     }
@@ -144,10 +155,11 @@ public final class RecoveryFolder {
     /** Reads one part at a time, as supplied batches may be many. Returns what is wrong with the file, if anything is. */
     <T> Optional<String> read(int member, Kind kind, Function<ByteReader, T> decode, PartReader<T> reader)
             throws IOException {
-        if (!Files.isRegularFile(file(member, kind))) {
-            return Optional.of(file(member, kind).getFileName() + " is not a file");
+        Path file = existing(member, kind);
+        if (!Files.isRegularFile(file)) {
+            return Optional.of(file.getFileName() + " is not a file");
         }
-        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file(member, kind))))) {
+        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             require(Arrays.equals(in.readNBytes(kind.firstLine().length), kind.firstLine()), "its first line is wrong");
             byte[] prefix = in.readNBytes(Integer.BYTES);
             require(
@@ -164,7 +176,7 @@ public final class RecoveryFolder {
             }
             return Optional.empty();
         } catch (MalformedException | InvalidProofException e) {
-            return Optional.of(file(member, kind).getFileName() + " is not valid: " + e.getMessage());
+            return Optional.of(file.getFileName() + " is not valid: " + e.getMessage());
         }
     }
 

@@ -9,15 +9,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
-import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryPlan;
-import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
@@ -30,15 +31,29 @@ public final class RecoveryReview {
     private final RecoveryPlanner.Outcome outcome;
     private final Map<Integer, String> shortcomings = new TreeMap<>();
     private final Map<Path, String> receiptsLeftOut = new TreeMap<>();
-    private final List<RecoveryFolder.Kind> governanceCopies = new ArrayList<>();
+    private final Map<Path, String> receiptsInDoubt = new TreeMap<>();
+
+    /** By group and member, the height of each copy of the governance log that counts. */
+    private final Map<Integer, Map<Integer, Long>> governanceCopies = new TreeMap<>();
+
+    private final List<String> copiesNotCounted = new ArrayList<>();
+    private final Map<Integer, String> badSupplies = new TreeMap<>();
+
+    /** The members whose supplies are just as their nodes signed them, and those of them that damage has cut short. */
+    private final Set<Integer> suppliers = new TreeSet<>();
+
+    private final Set<Integer> damaged = new TreeSet<>();
+    private final RecoveryPlanner planner;
+    private final ReceiptWitnesses witnesses;
+    private final @Nullable RecoveryPlan approved;
     private final int children;
 
     /**
      * @param rosterWith gives the roster with the groups up to the one named
-     * @param receipts the verified certificates of apps' receipts, by their files
+     * @param receipts by their files
      * @throws ConfigException if the signer's own report is missing or wrong
      */
-    public RecoveryReview(Path path, IntFunction<Roster> rosterWith, int signer, Map<Path, CertifiedHeader> receipts)
+    public RecoveryReview(Path path, IntFunction<Roster> rosterWith, int signer, Map<Path, ShownReceipt> receipts)
             throws IOException {
         var founding = new RecoveryFolder(path, rosterWith.apply(0));
         NodeReport own = ownReport(founding, signer);
@@ -55,41 +70,21 @@ public final class RecoveryReview {
         RecoveryFolder.SignedPlan vouched =
                 folder.vouchedPlan(own.group(), own.number()).orElse(null);
         Roster then = vouched == null ? roster : RecoveryPlanner.rosterBehind(vouched.bases(), roster, own.group());
-        var planner = new RecoveryPlanner(then, own.group(), own.number());
+        planner = new RecoveryPlanner(then, own.group(), own.number());
+        witnesses = new ReceiptWitnesses(planner);
         Map<Integer, String> invalid = folder.addReportsTo(planner);
         children = Math.max(GroupTree.childrenOfRoot(roster.groups().size()), planner.children());
-        var badSupplies = new TreeMap<Integer, String>();
-        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
-            folder.read(
-                            member,
-                            RecoveryFolder.Kind.BATCHES,
-                            SuppliedRange::read,
-                            next -> planner.addSupplied(member, next))
-                    .ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
-        }
-        for (RecoveryFolder.Kind copy : RecoveryFolder.Kind.ofGovernance()) {
-            for (int member : folder.membersWith(copy)) {
-                Optional<String> problem =
-                        folder.read(member, copy, SuppliedRange::read, next -> planner.addSupplied(member, next));
-                if (problem.isEmpty() && planner.hasReportOf(member)) {
-                    governanceCopies.add(copy);
-                }
-            }
-        }
-        receipts.forEach((file, receipt) -> {
-            try {
-                planner.addReceipt(receipt);
-            } catch (InvalidProofException e) {
-                receiptsLeftOut.put(file, String.valueOf(e.getMessage()));
-            }
-        });
+        receipts.forEach((file, receipt) -> addReceipt(file, receipt, own.group()));
+        addSupplies(own, then);
+        addGovernanceCopies(own.number(), rosterWith);
         try {
             outcome = planner.plan(folder.plansOfAQuorum());
         } catch (InvalidProofException e) {
             throw new ConfigException("Nothing was signed, because " + e.getMessage() + ".", e);
         }
+        approved = vouched != null && outcome.plan().keepsTheSameAs(vouched.plan()) ? vouched.plan() : null;
         // Keys that are retired count for that one plan alone.
-        if (vouched != null && then.epoch() < roster.epoch() && !plan().equals(vouched.plan())) {
+        if (vouched != null && then.epoch() < roster.epoch() && approved == null) {
             throw new ConfigException("Nothing was signed. Node keys have changed since a quorum approved plan "
                     + vouched.plan().fingerprint()
                     + ", so only that can be signed, and these files do not lead to it. Use the folder as it was then,"
@@ -102,6 +97,102 @@ public final class RecoveryReview {
         outcome.unproven()
                 .forEach(member -> shortcomings.putIfAbsent(member, "claims batches that only retired keys vouch for"));
         outcome.strayed().forEach(member -> shortcomings.put(member, "holds batches that an earlier recovery gave up"));
+        damaged.retainAll(outcome.unsupplied());
+        receipts.forEach((file, receipt) -> judge(file, receipt.batch().header()));
+    }
+
+    private void addReceipt(Path file, ShownReceipt receipt, int group) {
+        String rest = "";
+        try {
+            if (group == GroupTree.ROOT && receipt.isConclusive()) {
+                witnesses.addReceipt(receipt.checkpoint());
+                planner.addNamedGovernance(receipt.batch().chain().getLast().governanceHeight());
+                rest = ". Only what it shows of the governance log counts";
+            }
+            witnesses.addReceipt(receipt.batch());
+        } catch (InvalidProofException e) {
+            receiptsLeftOut.put(file, e.getMessage() + rest);
+        }
+    }
+
+    /** Below the base it takes an honest node's word that a receipt is of the kept log: the signer's own, or one of f + 1. */
+    private void judge(Path file, BatchHeader receipt) {
+        if (receiptsLeftOut.containsKey(file)
+                || receipt.height() >= outcome.bases().of(receipt.partition()).height()) {
+            return;
+        }
+        var holders = new TreeSet<>(witnesses.suppliersOf(receipt));
+        holders.retainAll(suppliers);
+        if (witnesses.isContradicted(receipt)) {
+            receiptsInDoubt.put(file, "another batch has been certified at its height, and one of the two is lost");
+        } else if (!holders.contains(signer)
+                && holders.size() <= roster.group(0).maxFaulty()) {
+            receiptsInDoubt.put(
+                    file,
+                    "it lies below the end of its log, and too few members have shown what they hold there."
+                            + " `tally recover supply` shows that, if the receipt is in its folder");
+        }
+    }
+
+    private Optional<String> addSupplied(int member, SupplyFile file) throws IOException {
+        return file.read(
+                next -> {
+                    planner.addSupplied(member, next);
+                    witnesses.addSupplied(member, next.range());
+                },
+                header -> witnesses.addSupplied(member, header));
+    }
+
+    private void addSupplies(NodeReport own, Roster then) throws IOException {
+        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+            var file = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES);
+            addSupplied(member, file).ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
+            if (file.isSignedFor(own.number(), then, own.group())) {
+                suppliers.add(member);
+                if (!file.isWhole()) {
+                    damaged.add(member);
+                    badSupplies.put(member, " (its history is damaged)");
+                }
+            }
+        }
+    }
+
+    /** Any copy's batches are used. But one counts only as its node signed it, or a liar could cut the honest ones short (P1). */
+    private void addGovernanceCopies(int number, IntFunction<Roster> rosterWith) throws IOException {
+        for (int group = 1; group <= GroupTree.MAX_CHILDREN + 1; group++) {
+            RecoveryFolder.Kind kind = RecoveryFolder.Kind.governanceIn(group);
+            for (int member : folder.membersWith(kind)) {
+                var copy = new SupplyFile(folder, member, kind);
+                Optional<String> problem = addSupplied(member, copy);
+                problem.ifPresent(copiesNotCounted::add);
+                if (problem.isPresent() || group > GroupTree.MAX_CHILDREN) {
+                    continue;
+                }
+                String objection = planner.hasReportOf(member)
+                        ? objectionTo(copy, number, group, rosterWith)
+                        : "its member has no valid report";
+                if (objection == null) {
+                    governanceCopies
+                            .computeIfAbsent(group, _ -> new TreeMap<>())
+                            .put(member, copy.lastHeight());
+                } else {
+                    copiesNotCounted.add(
+                            folder.file(member, kind).getFileName() + " does not count, because " + objection);
+                }
+            }
+        }
+    }
+
+    private static @Nullable String objectionTo(
+            SupplyFile copy, int number, int group, IntFunction<Roster> rosterWith) {
+        try {
+            if (!copy.isSignedFor(number, rosterWith.apply(group), group)) {
+                return "it is not signed for this recovery with the node key that this roster lists. It may have been cut short";
+            }
+        } catch (ConfigException e) {
+            return "its group is unknown (" + e.getMessage() + ")";
+        }
+        return copy.isWhole() ? null : "its node's history is damaged";
     }
 
     private static NodeReport ownReport(RecoveryFolder folder, int signer) throws IOException {
@@ -118,8 +209,19 @@ public final class RecoveryReview {
         return found.getFirst().report();
     }
 
+    /** Further proofs of a loss do not change a plan that {@link #isApproved}, so that it can be signed again. */
     public RecoveryPlan plan() {
-        return outcome.plan();
+        return approved != null ? approved : outcome.plan();
+    }
+
+    /** True if a quorum has signed it already, and an honest member among them. */
+    public boolean isApproved() {
+        return approved != null;
+    }
+
+    /** The members that prove more than is kept, and whose nodes have supplied all that damage has left them. */
+    public Set<Integer> damaged() {
+        return Collections.unmodifiableSet(damaged);
     }
 
     /** How many partitions keep at least one batch. */
@@ -142,9 +244,19 @@ public final class RecoveryReview {
         return Collections.unmodifiableMap(shortcomings);
     }
 
-    /** How many members that have reported have also supplied a valid copy of the governance log from that child of group 0. */
-    public int governanceCopiesFrom(int group) {
-        return Collections.frequency(governanceCopies, RecoveryFolder.Kind.governanceIn(group));
+    /** By member, the heights of the whole and signed copies of the governance log from that child of group 0. */
+    public Map<Integer, Long> governanceCopiesFrom(int group) {
+        return Collections.unmodifiableMap(governanceCopies.getOrDefault(group, Map.of()));
+    }
+
+    /** What is wrong with each of the other copies. */
+    public List<String> copiesNotCounted() {
+        return List.copyOf(copiesNotCounted);
+    }
+
+    /** By file, why a receipt's message may be lost although the kept log is longer. */
+    public Map<Path, String> receiptsInDoubt() {
+        return Collections.unmodifiableMap(receiptsInDoubt);
     }
 
     /** How many groups follow group 0 directly, by the roster or by any report. */

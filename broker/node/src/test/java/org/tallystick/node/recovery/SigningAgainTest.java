@@ -71,6 +71,17 @@ class SigningAgainTest {
         assertThat(folder().approved().recovery().plan()).isEqualTo(approved);
     }
 
+    /** OPS-203. The leaver's report is part of the plan, and its approval part of the quorum. */
+    @Test
+    void alsoAfterASignerHasBeenReplaced() throws IOException {
+        var newcomer = new Member("newcomer", SigningKey.generate(random).verifyingKey());
+        var node = new SeatChange.Node(GROUP, entryOf(PrivateKeys.generate(random)));
+        roster = roster.with(new Amendment(new SeatChange(1, 4, newcomer, false, List.of(node)), 1, null));
+
+        assertThat(review(0).plan()).isEqualTo(approved);
+        assertThat(folder().approved().recovery().plan()).isEqualTo(approved);
+    }
+
     /** Two liars and thieves of three retired keys could have made such a folder. */
     @Test
     void butNotIfOnlyTwoPresentKeysVouchForIt() throws IOException {

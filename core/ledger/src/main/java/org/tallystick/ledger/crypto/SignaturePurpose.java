@@ -15,6 +15,8 @@ public enum SignaturePurpose {
     VOTE("vote"),
     /** A node's word on what it holds, for a recovery. */
     REPORT("report"),
+    /** A node's word that a file holds all that it has supplied for a recovery. */
+    SUPPLY("supply"),
     /** A member's consent to a recovery. */
     RECOVERY("recovery"),
     /** A member's word that an app is its own. */

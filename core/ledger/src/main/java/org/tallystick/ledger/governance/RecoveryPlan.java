@@ -79,6 +79,14 @@ public record RecoveryPlan(
                 .toList();
     }
 
+    /** True if the two differ at most in the losses that they list, which depend on the proofs that were shown. */
+    public boolean keepsTheSameAs(RecoveryPlan other) {
+        return group == other.group
+                && number == other.number
+                && reporters.equals(other.reporters)
+                && bases.equals(other.bases);
+    }
+
     /** For people to compare. */
     public Digest fingerprint() {
         return Sha256.hash(Sha256.Domain.RECOVERY, this);

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -21,6 +23,7 @@ import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
 /** Three members of four lose their disks. On the fourth, one block of the first topic has rotted, and the second topic is sound. */
+@Tag("split")
 @Timeout(900)
 class RecoveryFromARottenDiskTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3);
@@ -30,6 +33,7 @@ class RecoveryFromARottenDiskTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
+    private final Map<String, Integer> logged = new HashMap<>();
     private LocalExchange exchange;
 
     @BeforeEach
@@ -70,16 +74,92 @@ class RecoveryFromARottenDiskTest {
         Files.move(old, data);
         onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:", "copy without index/", "Never delete");
 
-        for (int member : WIPED) {
-            tally("recover sign recovery --roster exchange/roster.json --authority "
-                            + exchange.folder().authorityFile(member))
-                    .succeeded();
-        }
-        WIPED.forEach(member -> onNode("enact", member).succeeded());
-        WIPED.forEach(member -> exchange.node(member).start());
-        WIPED.forEach(exchange::awaitCurrent);
+        WIPED.forEach(member -> sign(member).succeeded());
+        resume(WIPED);
         assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines())
                 .containsExactly("message of sound");
+    }
+
+    /** KB-4. Its report makes `sign` ask for what is intact, and proves what is not. */
+    @Test
+    void aDamagedFolderReportsWhatItProves() throws IOException {
+        log("rotten", List.of(SURVIVOR), "intact message", "rotten message");
+        log("sound", List.of(SURVIVOR), "sound message");
+        exchange.node(SURVIVOR).stop();
+        WIPED.forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
+
+        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
+        WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
+        sign(0).failedSaying("`tally recover supply`");
+        onNode("supply", SURVIVOR).failedSaying("is incomplete");
+        ALL.forEach(member -> assertThat(sign(member).succeeded().out()).containsPattern("LOSS .* partition ID 1\n"));
+        resume(WIPED);
+
+        assertThat(tally("subscribe rotten --from-beginning --max 1")
+                        .succeeded()
+                        .lines())
+                .map(String::strip)
+                .containsExactly("intact message");
+        assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines())
+                .map(String::strip)
+                .containsExactly("sound message");
+    }
+
+    /** KB-4. Neither holder has the whole log, and the two together do. */
+    @Test
+    void anotherMembersBatchesBridgeTheDamage() throws IOException {
+        int behind = 2;
+        log("rotten", List.of(behind, SURVIVOR), "first message", "rotten message");
+        exchange.node(behind).stop();
+        log("rotten", List.of(SURVIVOR), "last message");
+        exchange.node(SURVIVOR).stop();
+        Path data = exchange.folder().dataFolder(behind);
+        Path old = Files.move(data, folder.resolve("old"));
+        List.of(0, 1).forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
+
+        ALL.forEach(member -> onNode("report --number 1", member).succeeded());
+        Path empty = Files.move(data, folder.resolve("empty"));
+        Files.move(old, data);
+        onNode("supply", behind).succeeded();
+        Files.move(data, old);
+        Files.move(empty, data);
+        onNode("supply", SURVIVOR).succeeded();
+        ALL.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
+        resume(WIPED);
+
+        assertThat(tally("subscribe rotten --from-beginning --max 3")
+                        .succeeded()
+                        .lines())
+                .map(String::strip)
+                .containsExactly("first message", "rotten message", "last message");
+    }
+
+    /** Each message gets a certificate and a stored block of its own, which those members then hold. */
+    private void log(String topic, List<Integer> holders, String... messages) {
+        tally("topic create " + topic + " --partitions 1").succeeded();
+        for (String message : messages) {
+            start("publish " + topic + " --timeout 120")
+                    .type(message + " ".repeat(900_000) + "\n")
+                    .finish()
+                    .succeeded();
+            int count = logged.merge(topic, 1, Integer::sum);
+            holders.forEach(member -> tally("subscribe " + topic + " --from-beginning --max " + count
+                            + " --only-member " + exchange.roster().memberName(member))
+                    .succeeded());
+        }
+    }
+
+    private Result sign(int member) {
+        return tally("recover sign recovery --roster exchange/roster.json --authority "
+                + exchange.folder().authorityFile(member));
+    }
+
+    private void resume(List<Integer> members) {
+        members.forEach(member -> onNode("enact", member).succeeded());
+        members.forEach(member -> exchange.node(member).start());
+        members.forEach(exchange::awaitCurrent);
     }
 
     private static void rot(Path data, String text) throws IOException {

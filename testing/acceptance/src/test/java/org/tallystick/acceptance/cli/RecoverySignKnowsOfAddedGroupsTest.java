@@ -2,6 +2,7 @@ package org.tallystick.acceptance.cli;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -12,6 +13,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
@@ -48,19 +53,42 @@ class RecoverySignKnowsOfAddedGroupsTest {
         }
         String sign = "recover sign recovery --authority " + files.authorityFile(0) + " --roster " + files.rosterFile();
 
-        supplyEmptyCopies(folder, files.roster(), 1);
+        supplyEmptyCopies(folder, files, 1, 1);
         tally(folder, sign).failedSaying("0 from group 2");
 
-        supplyEmptyCopies(folder, files.roster(), 2);
+        // OPS-211. Whoever passes the folder on can cut the copies short, or put in those of another recovery.
+        for (String member : files.roster().memberNames()) {
+            Files.writeString(
+                    folder.resolve("recovery/" + member + ".governance-2"), "tallystick-recovery-governance-2-1\n");
+        }
+        tally(folder, sign).failedSaying("0 from group 2", "governance-2 does not count");
+        supplyEmptyCopies(folder, files, 2, 7);
+        tally(folder, sign).failedSaying("0 from group 2");
+
+        supplyEmptyCopies(folder, files, 2, 1);
         tally(folder, sign).succeeded();
     }
 
     /** It writes what `recover supply` would, which first waits for two minutes. */
-    private static void supplyEmptyCopies(Path folder, Roster roster, int group) throws IOException {
+    private static void supplyEmptyCopies(Path folder, ExchangeFolder files, int group, int number) throws IOException {
+        String kind = "governance-" + group;
+        byte[] message = SignaturePurpose.SUPPLY.message(
+                files.roster().exchange(),
+                out -> out.string(kind).u32(number).bool(true).raw(new byte[Digest.BYTES]));
         for (int member = 0; member < 2; member++) {
-            Files.writeString(
-                    folder.resolve("recovery").resolve(roster.memberName(member) + ".governance-" + group),
-                    "tallystick-recovery-governance-" + group + "-1\n");
+            Signature signature = NodeConfig.read(files.configFile(member, group))
+                    .keys()
+                    .signing()
+                    .sign(message);
+            Files.write(
+                    folder.resolve("recovery").resolve(files.roster().memberName(member) + "." + kind),
+                    new ByteWriter()
+                            .raw(("tallystick-recovery-" + kind + "-1\n").getBytes(StandardCharsets.US_ASCII))
+                            .u32(2 + Signature.BYTES)
+                            .u8(3)
+                            .bool(true)
+                            .put(signature)
+                            .toArray());
         }
     }
 
@@ -100,7 +128,7 @@ class RecoverySignKnowsOfAddedGroupsTest {
         List<NodeReport.Claim> claims = real.claims().stream()
                 .filter(claim -> mayHold && claim.partition() != Catalog.GOVERNANCE_PARTITION)
                 .toList();
-        byte[] told = new NodeReport(0, member, 1, real.counter(), claims, real.enacted(), null, 1)
+        byte[] told = new NodeReport(0, member, 1, real.counter(), claims, real.enacted(), null, 1, List.of())
                 .signedBy(
                         NodeConfig.read(exchange.files.configFile(member))
                                 .keys()

@@ -1,0 +1,126 @@
+package org.tallystick.node.recovery;
+
+import static org.tallystick.ledger.codec.MalformedException.require;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * What one node supplies: ranges of batches, then the headers that it holds at the heights of receipts, then its signature. Ranges and
+ * headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
+ * have ranges alone.
+ */
+final class SupplyFile {
+    // A part's first byte. That of a range is 0 or 1.
+    private static final int HEADER = 2;
+    private static final int SEAL = 3;
+
+    /** @param isWhole false if damage kept the node from supplying all that it should */
+    private record Ending(boolean isWhole, Signature signature) {}
+
+    private final RecoveryFolder folder;
+    private final int member;
+    private final RecoveryFolder.Kind kind;
+
+    /** Of the parts so far, so make one of these for each reading or writing. */
+    private Digest hash = new Digest(0, 0, 0, 0);
+
+    private @Nullable Ending ending;
+    private long lastHeight;
+
+    SupplyFile(RecoveryFolder folder, int member, RecoveryFolder.Kind kind) {
+        this.folder = folder;
+        this.member = member;
+        this.kind = kind;
+    }
+
+    /** @param ranges hands them out, and returns false if damage cut any log short */
+    Path write(
+            Digest exchange,
+            int number,
+            SigningKey nodeKey,
+            Predicate<Consumer<SuppliedRange>> ranges,
+            List<CertifiedHeader> headers)
+            throws IOException {
+        return folder.write(member, kind, parts -> {
+            Consumer<Encodable> hashed = part -> {
+                addToHash(part);
+                parts.accept(part);
+            };
+            boolean isWhole = ranges.test(hashed::accept);
+            headers.forEach(header -> hashed.accept(out -> out.u8(HEADER).put(header)));
+            Signature signature = nodeKey.sign(message(exchange, number, isWhole));
+            parts.accept(out -> out.u8(SEAL).bool(isWhole).put(signature));
+        });
+    }
+
+    /** Returns what is wrong with the file, if anything is. The parts before that have been handed out. */
+    Optional<String> read(
+            RecoveryFolder.PartReader<SuppliedRange> ranges, RecoveryFolder.PartReader<CertifiedHeader> headers)
+            throws IOException {
+        return folder.read(member, kind, in -> in.raw(in.remaining()), part -> {
+            require(ending == null && part.length > 0, "it has a part too many");
+            if (part[0] == SEAL) {
+                ending = afterFirstByte(part, in -> new Ending(in.bool(), Signature.read(in)));
+                return;
+            }
+            addToHash(out -> out.raw(part));
+            if (part[0] == HEADER) {
+                headers.accept(afterFirstByte(part, CertifiedHeader::read));
+            } else {
+                SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
+                ranges.accept(next);
+                lastHeight = next.range().last().height();
+            }
+        });
+    }
+
+    /** Once it is read: whether the member's node in that group made this very file for that recovery. */
+    boolean isSignedFor(int number, Roster roster, int group) {
+        VerifyingKey nodeKey = roster.group(group).node(member).keys().signing();
+        return ending != null && nodeKey.verifies(message(roster.exchange(), number, ending.isWhole), ending.signature);
+    }
+
+    boolean isWhole() {
+        return ending != null && ending.isWhole;
+    }
+
+    /** That of its last range. */
+    long lastHeight() {
+        return lastHeight;
+    }
+
+    private static <T> T afterFirstByte(byte[] part, Function<ByteReader, T> read) {
+        return ByteReader.decode(Arrays.copyOfRange(part, 1, part.length), read);
+    }
+
+    private void addToHash(Encodable part) {
+        byte[] bytes = new ByteWriter().put(hash).put(part).toArray();
+        hash = Sha256.hash(Sha256.Domain.RECOVERY, bytes, 0, bytes.length);
+    }
+
+    private byte[] message(Digest exchange, int number, boolean isWhole) {
+        return SignaturePurpose.SUPPLY.message(
+                exchange,
+                out -> out.string(kind.extension()).u32(number).bool(isWhole).put(hash));
+    }
+}
