@@ -551,6 +551,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that was not UTF-8 was altered and acknowledged |
 | [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeds for a deleted topic |
+| [bug-conn-301](bug-conn-301.md) | CONN-301: when a second team follows from-kafka.md, the first team's copy stops and both topics are doubled |
+| [bug-conn-302](bug-conn-302.md) | CONN-302: the guide's MirrorMaker logs aborted transactions as real records |
+| [bug-conn-303](bug-conn-303.md) | CONN-303: the copy of a compressed topic drops most of its records at once |
+| [bug-conn-304](bug-conn-304.md) | CONN-304: `tally subscribe --idle` exited 0 in the middle of a backlog |
 | [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker puts the gateway's password in the clear on every rival's disk |
 | [bug-conn-306](bug-conn-306.md) | CONN-306: `client.topic` gave old terms, and deleted topics, for ever |
 | [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group silently skips an added partition's records if group 0 is down when it starts |
@@ -558,6 +562,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeded for a deleted topic |
 | [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` takes an outage for the end of the log |
+| [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` took an outage for the end of the log |
+| [bug-ops-302](bug-ops-302.md) | OPS-302: after a recovery with a loss, `tally lag` says 0 for a group that has stopped |
 | [bug-ops-303](bug-ops-303.md) | OPS-303: the live audit says SOUND while a whole group is down |
 | [bug-ops-304](bug-ops-304.md) | OPS-304: a node whose ports the roster has changed stays on the old ones, and says that it is ready |
 | [bug-rec-2](bug-rec-2.md) | REC-2: retired node keys forged a message, or blocked the plan, through a recovery report |

@@ -1,10 +1,15 @@
-## CONN-304: `tally subscribe --idle` exits 0 in the middle of a backlog
+# CONN-304: `tally subscribe --idle` exited 0 in the middle of a backlog
 
-- **What happens.** `tally subscribe orders --from-beginning --idle 5` printed 4,095 of 40,000 messages, said nothing on stderr, and exited 0. A script that dumps a topic takes a tenth of it for the whole.
-- **What it takes.** The reader's line to the members stalls for longer than `--idle`.
-- **Promise.** C12 ("never stops short") and O16. `Subscriber.isHeldUp` is to tell "whether silence may mean something other than that no message has come" (C52). The option's help says only "once no message has come", so this is an exit 0 with no answer behind it.
-- **Cause.** `SubscriberEngine.java:541` is false while no member answers, even where a proven head lies beyond the cursor. `SubscribeCommand.java:207` then takes the silence for idleness. By reading, `--share` is spared since its leases lapse, unless `--idle` is shorter than they are.
-- **Fix.** Before an idle exit, have a quorum show each partition's end, and go on or exit 1 unless all are reached. Make `isHeldUp` true while a cursor is behind a proven head or no member answers.
-- **Runs.** 2 of 2, with 4,095 and 4,436 printed. The control printed 40,000.
+**Found by** three models that tested the commands on real processes and had not written them. The others called it [OPS-301](bug-ops-301.md) and CORE-402.
 
-**State.** It is open, and has no marked test yet. A model that tested this part and had not written it found it.
+**How it showed.** After a stall of its line, the command printed 4,095 of 40,000 messages and exited 0. Over 500 kbit/s it printed 64 of 2,000, with no fault.
+
+**Cause.** Silence was taken for idleness.
+
+**What failed.** The first fix counted a partition as idle if its subscription was confirmed and no ping was overdue. That covered outages, and missed slow lines.
+
+**Fix.** `isHeldUp` asks the members for their heights. It is false only if a quorum has nothing more or, without one, the member in use has not and at most f contradict it. The command bears being held up for a minute, and then exits 1.
+
+**Tests.** `UnservedPartitionsTest#aBacklogThatHasYetToArriveIsNoIdleness` and `#twoLiarsCannotMakeABacklogUp`.
+
+**Cost.** One question to each member before an idle exit, and up to 2 s without a quorum.

@@ -226,15 +226,17 @@ final class SubscribeCommand implements Callable<Integer> {
         long printed = 0;
         long servedAtNanos = System.nanoTime();
         while (printed < max) {
-            List<Message> messages = poll(feed);
+            List<Message> messages = poll(feed, idle == null ? Duration.ofMinutes(1) : idle);
             if (messages.isEmpty() && idle != null) {
                 if (feed.wasHeldUp()) {
                     requireServedWithin(idle.plus(LONGEST_HOLD_UP), servedAtNanos);
                     continue;
                 }
-                if (max == Long.MAX_VALUE) {
-                    return;
-                }
+                // They may have come while the members were being asked.
+ messages = poll(feed, Duration.ZERO);
+ }
+ if (messages.isEmpty() && idle != null) {
+ if (max == Long.MAX_VALUE) { return; }
                 throw new CommandException("Only " + printed + " of " + SafeText.count(max, "message") + " came.");
             }
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
@@ -289,10 +291,10 @@ final class SubscribeCommand implements Callable<Integer> {
         out.write('\n');
     }
 
-    private List<Message> poll(MessageFeed feed) {
+    private List<Message> poll(MessageFeed feed, Duration wait) {
         while (true) {
             try {
-                return feed.poll(idle == null ? Duration.ofMinutes(1) : idle);
+                return feed.poll(wait);
             } catch (ClientException e) {
                 if (e.unreadable().isPresent()) {
                     stepPast(e, feed);

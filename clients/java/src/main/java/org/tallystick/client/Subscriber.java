@@ -158,10 +158,10 @@ public final class Subscriber implements AutoCloseable {
 
     /**
      * Tells whether silence may mean something other than that no message has come. It is true once a partition has stopped with an
-     * error, while no member serves one, and while one waits to learn whether it has diverged. Paused partitions do not count.
+     * error, while no member serves one, while the members have more of one than has arrived, and while one waits to learn whether it has diverged. Paused partitions do not count.
      */
     public CompletableFuture<Boolean> isHeldUp() {
-        return client.call(() -> CompletableFuture.completedFuture(engine().isHeldUp()));
+        return client.call(() -> engine().isHeldUpOrBehind());
     }
 
     public void pause(TopicPartition partition) {

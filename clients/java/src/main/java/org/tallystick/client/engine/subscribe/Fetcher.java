@@ -116,10 +116,10 @@ final class Fetcher implements RouteUser {
         return partitionCount < MAX_PARTITIONS;
     }
 
-    /** Whether a member has taken the partition on. A node confirms a subscription before it refuses it, so a refusal counts for a while. */
+    /** Whether a member has taken the partition on, and owes no proven batch. A node confirms a subscription before it refuses it, so a refusal counts for a while. */
     boolean isServed(Assignment assignment) {
         return link != null
-                && !route.isSilent()
+                && !route.isSilent() && (assignment.debt == null || assignment.cursor.height() >= assignment.debt.height)
                 && (assignment.isSubscribed || readsInStripes(assignment))
                 && scheduler.now() - assignment.refusedAtMicros > SLOW_RETRY_MICROS;
     }

@@ -1,4 +1,8 @@
 package org.tallystick.client.engine.subscribe;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.tallystick.ledger.wire.PartitionHeight;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,5 +67,29 @@ class UnservedPartitionsTest {
         exchange.nodes.forEach(ScriptedNode::crashes);
         exchange.runFor(1_000);
         assertThat(subscriber.isHeldUp()).isTrue();
+    }
+
+@ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBacklogThatHasYetToArriveIsNoIdleness(boolean isAllSilent) {
+        exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
+        exchange.runFor(1_000);
+        assertThat(exchange.await(subscriber.isHeldUpOrBehind())).isFalse();
+
+        exchange.nodes.forEach(node -> node.says = message -> isAllSilent || message instanceof ToClient.Deliver ? null : message);
+        exchange.write(ScriptedExchange.FIRST_ID, "on its way");
+
+        assertThat(exchange.await(subscriber.isHeldUpOrBehind())).isTrue();
+    }
+
+    @Test
+    void twoLiarsCannotMakeABacklogUp() {
+        exchange.nodes.get(6).crashes();
+        var invented = List.of(new PartitionHeight(ScriptedExchange.FIRST_ID, 9));
+        exchange.nodes.subList(1, 3).forEach(liar -> liar.says = message -> message instanceof ToClient.Heads heads ? new ToClient.Heads(heads.id(), invented) : message);
+        exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
+        exchange.runFor(1_000);
+
+        assertThat(exchange.await(subscriber.isHeldUpOrBehind())).isFalse();
     }
 }

@@ -1,0 +1,63 @@
+package org.tallystick.client.engine.subscribe;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.verify.MemberSet;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.Collection;
+import java.util.List;
+
+/** Asks the members whether some of a subscriber's partitions have batches that it has yet to get. Their heights are unproven, so it counts them. */
+final class BacklogCheck {
+    private final Fetcher fetcher;
+    private final List<Assignment> assignments;
+    private int level;
+    private int ahead;
+    private boolean isMemberInUseLevel;
+
+    private BacklogCheck(Fetcher fetcher, List<Assignment> assignments) {
+        this.fetcher = fetcher;
+        this.assignments = assignments;
+    }
+
+    /** False only if a quorum has nothing more or, for want of one (P5), the member in use has not and at most f contradict it. */
+    static CompletableFuture<Boolean> mayBeBehind(Collection<Fetcher> fetchers) {
+        var any = CompletableFuture.completedFuture(false);
+        for (Fetcher fetcher : fetchers) {
+            List<Assignment> all = List.copyOf(fetcher.assignments().values());
+            for (int from = 0; from < all.size(); from += ToNode.MAX_ITEMS) {
+                var check = new BacklogCheck(fetcher, all.subList(from, Math.min(all.size(), from + ToNode.MAX_ITEMS)));
+                any = any.thenCombine(check.ask(), Boolean::logicalOr);
+            }
+        }
+        return any;
+    }
+
+    private CompletableFuture<Boolean> ask() {
+        var isBehind = new CompletableFuture<Boolean>();
+        MemberSet members = fetcher.route.members;
+        List<Integer> partitions = assignments.stream().map(one -> one.cursor.partition).toList();
+        QuorumQuery.runUntil(fetcher.route, id -> new ToNode.HeadQuery(id, partitions), this::take, answers -> level >= members.quorum(),
+                answers -> isBehind.complete(level < members.quorum() && (!isMemberInUseLevel || ahead > members.maxFaulty())));
+        return isBehind;
+    }
+
+    private boolean take(int member, ToClient answer) {
+        if (!(answer instanceof ToClient.Heads heads)) {
+            return false;
+        }
+        if (heads.heights().stream().anyMatch(this::isUnreached)) {
+            ahead++;
+        } else if (heads.heights().size() == assignments.size()) {
+            level++;
+            isMemberInUseLevel |= fetcher.readsFrom(fetcher.route.linkTo(member));
+        }
+        return true;
+    }
+
+    private boolean isUnreached(PartitionHeight head) {
+        Assignment assignment = fetcher.assignmentOf(head.partition());
+        return assignment != null && assignment.cursor.height() < head.height();
+    }
+}
