@@ -24,7 +24,10 @@ final class PublisherIds implements Sequencer.Ids {
     /** A session is its start time in milliseconds times this, plus a random part, so that two are hardly ever equal. */
     private static final int SESSIONS_PER_MILLI = 1 << 16;
 
-    private final Scheduler scheduler;
+    /** Clocks that differ by no more are taken to be right. */
+ private static final long AGREEMENT_MILLIS = 1_000;
+
+ private final Scheduler scheduler;
     private final MemberClocks clocks;
     private final AppId app;
 
@@ -36,6 +39,10 @@ final class PublisherIds implements Sequencer.Ids {
     private @Nullable PublisherId current;
     private long firstAcknowledgedMillis = Long.MAX_VALUE;
     private boolean hasReachedLastSession;
+ private boolean hasAgreedWithALeader;
+
+ /** The highest session that was logged before this process's first acknowledgement. */
+ private long lastPredecessor;
 
     /** A partition's certified time, and the ID that is used there until this client's clock has reached that time. */
     private record Ahead(long timeMillis, PublisherId id) {}
@@ -203,13 +210,20 @@ final class PublisherIds implements Sequencer.Ids {
 
     @Override
     public void onAcknowledged(long timeMillis) {
-        firstAcknowledgedMillis = Math.min(firstAcknowledgedMillis, timeMillis);
+        hasAgreedWithALeader |= Math.abs(scheduler.wallMillis() - timeMillis) <= AGREEMENT_MILLIS;
+ firstAcknowledgedMillis = Math.min(firstAcknowledgedMillis, timeMillis);
     }
 
-    /** This machine's clock plays no part. A session that is dated well after its own slice shows a wrong clock, and not a later start. */
+    /** A predecessor with a fast clock, whose last slice was logged late, looks like a successor. So a close call takes clocks that agree. */
     @Override
     public boolean isOfASuccessor(long session, long timeMillis) {
+        if (timeMillis <= firstAcknowledgedMillis) {
+            lastPredecessor = Math.max(lastPredecessor, session);
+        }
         long startMillis = session / SESSIONS_PER_MILLI;
-        return Math.min(startMillis, timeMillis) > firstAcknowledgedMillis && startMillis <= timeMillis + MARGIN_MILLIS;
+        long laterMillis = Math.min(startMillis, timeMillis) - firstAcknowledgedMillis;
+        boolean isClear = laterMillis > MARGIN_MILLIS && startMillis <= timeMillis + MARGIN_MILLIS;
+        boolean doClocksAgree = hasAgreedWithALeader && startMillis <= timeMillis + AGREEMENT_MILLIS;
+        return session > lastPredecessor && (isClear || (laterMillis > 0 && doClocksAgree));
     }
 }

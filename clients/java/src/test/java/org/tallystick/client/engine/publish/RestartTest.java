@@ -91,6 +91,22 @@ class RestartTest {
     }
 
     @Test
+    void theLateSliceOfADeadProcessWhoseClockWasAheadFencesNobody() {
+        second.clockErrorMillis = 20_000;
+        exchange.runFor(1);
+        exchange.orderingMillis = partition -> partition == FIRST_ID ? 3_000 : 0;
+        second.publisher().send(text("late"));
+        exchange.runFor(100);
+        second.engine.close();
+        PublisherEngine successor = first.publisher();
+        exchange.await(successor.send(text("elsewhere").withPartition(1)));
+        exchange.orderingMillis = partition -> 0;
+        exchange.runFor(5_000);
+
+        assertThat(exchange.await(successor.send(text("next"))).sequence()).isEqualTo(1);
+    }
+
+    @Test
     void aProcessWhoseClockWasAheadFencesNoSuccessor() {
         second.clockErrorMillis = 20_000;
         exchange.runFor(1);
