@@ -280,6 +280,15 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-9](bug-kc-9.md) | KC-9: a former member, or a revoked app, could open later messages (open for apps) |
 | [bug-hist-205](bug-hist-205.md) | HIST-205: a growth succeeded while its partitions took nothing |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
+| [bug-kc-8](bug-kc-8.md) | KC-8: one liar could have a new client send plain text under an encrypted topic's name (open while no quorum answers) |
+| [bug-core-404](bug-core-404.md) | CORE-404: a quiet publisher sent keys by the count from before a growth |
+| [bug-core-409](bug-core-409.md) | CORE-409: a lagging group made new clients misplace keys, and deny partitions |
+| [bug-proof-205](bug-proof-205.md) | PROOF-205: a topic's deletion made a running audit say NOT SOUND |
+| [bug-core-406](bug-core-406.md) | CORE-406: on a slow line, the receipt of a message in a large batch could not be fetched |
+| [bug-conn-403](bug-conn-403.md) | CONN-403: many look-ups of receipts at once failed while all members answered |
+| [bug-core-408](bug-core-408.md) | CORE-408: `tally publish` failed at its agreed rate, and left holes |
+| [bug-lib-504](bug-lib-504.md) | LIB-504: `tally subscribe --idle` never ended in an outage, and then failed when peers joined |
+| [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher held up its client |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |
 | [bug-new-client-71](bug-new-client-71.md) | NEW-CLIENT-71: an app whose credential a change of the roster had voided was never told |

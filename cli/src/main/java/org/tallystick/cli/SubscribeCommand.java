@@ -37,8 +37,6 @@ final class SubscribeCommand implements Callable<Integer> {
     /** The name is stored with a length of 16 bits, at up to three bytes a character. */
     private static final int MAX_GROUP_CHARACTERS = 10_000;
 
-    /** How long --idle bears a silence that is not known to be idleness. */
-    private static final Duration LONGEST_HOLD_UP = Duration.ofMinutes(1);
 
     @Parameters(paramLabel = "TOPIC")
     private String topicName = "";
@@ -224,17 +222,9 @@ final class SubscribeCommand implements Callable<Integer> {
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Terminal.showsOutput();
         long printed = 0;
-        long servedAtNanos = System.nanoTime();
+        var idleWait = new IdleWait<Message>(topicName, wait -> poll(feed, wait), feed::wasHeldUp, System::nanoTime);
         while (printed < max) {
-            List<Message> messages = poll(feed, idle == null ? Duration.ofMinutes(1) : idle);
-            if (messages.isEmpty() && idle != null) {
-                if (feed.wasHeldUp()) {
-                    requireServedWithin(idle.plus(LONGEST_HOLD_UP), servedAtNanos);
-                    continue;
-                }
-                // They may have come while the members were being asked.
- messages = poll(feed, Duration.ZERO);
- }
+            List<Message> messages = idle == null ? poll(feed, Duration.ofMinutes(1)) : idleWait.next(idle);
  if (messages.isEmpty() && idle != null) {
  if (max == Long.MAX_VALUE) { return; }
                 throw new CommandException("Only " + printed + " of " + SafeText.count(max, "message") + " came.");
@@ -248,16 +238,9 @@ final class SubscribeCommand implements Callable<Integer> {
             if (!taken.isEmpty()) {
                 feed.save(taken.stream().map(Message::positionAfter).toList());
             }
-            servedAtNanos = System.nanoTime();
         }
     }
 
-    private void requireServedWithin(Duration allowed, long servedAtNanos) {
-        if (Duration.ofNanos(System.nanoTime() - servedAtNanos).compareTo(allowed) > 0) {
-            throw new CommandException("The output may not be complete: the members do not serve all of " + topicName
-                    + ". Check `tally status`, then read again.");
-        }
-    }
 
     private void resume(SavedPositions saved, Subscriber subscriber, Topic topic, Start start) {
         var positions = new HashMap<>(saved.load().join().byPartition());
