@@ -288,6 +288,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-403](bug-conn-403.md) | CONN-403: many look-ups of receipts at once failed while all members answered |
 | [bug-core-408](bug-core-408.md) | CORE-408: `tally publish` failed at its agreed rate, and left holes |
 | [bug-lib-504](bug-lib-504.md) | LIB-504: `tally subscribe --idle` never ended in an outage, and then failed when peers joined |
+| [bug-client-601](bug-client-601.md) | CLIENT-601: a true gap that was taken without a quorum stopped a subscriber at the next change of keys |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher held up its client |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |

@@ -1,9 +1,10 @@
 package org.tallystick.cli;
-import java.util.function.LongSupplier;
+
+import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.List;
-import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Tells an idle topic from a reader that is held up.
@@ -41,6 +42,7 @@ record IdleWait<M>(String topic, Function<Duration, List<M>> poll, BooleanSuppli
                 return messages;
             }
         }
-        throw new CommandException("The output may not be complete: the members do not serve all of " + topic + ". Check `tally status`, then read again.");
+        throw new CommandException("The output may not be complete: the members do not serve all of " + topic
+                + ". Check `tally status`, then read again.");
     }
 }

@@ -37,7 +37,6 @@ final class SubscribeCommand implements Callable<Integer> {
     /** The name is stored with a length of 16 bits, at up to three bytes a character. */
     private static final int MAX_GROUP_CHARACTERS = 10_000;
 
-
     @Parameters(paramLabel = "TOPIC")
     private String topicName = "";
 
@@ -225,8 +224,10 @@ final class SubscribeCommand implements Callable<Integer> {
         var idleWait = new IdleWait<Message>(topicName, wait -> poll(feed, wait), feed::wasHeldUp, System::nanoTime);
         while (printed < max) {
             List<Message> messages = idle == null ? poll(feed, Duration.ofMinutes(1)) : idleWait.next(idle);
- if (messages.isEmpty() && idle != null) {
- if (max == Long.MAX_VALUE) { return; }
+            if (messages.isEmpty() && idle != null) {
+                if (max == Long.MAX_VALUE) {
+                    return;
+                }
                 throw new CommandException("Only " + printed + " of " + SafeText.count(max, "message") + " came.");
             }
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
@@ -240,7 +241,6 @@ final class SubscribeCommand implements Callable<Integer> {
             }
         }
     }
-
 
     private void resume(SavedPositions saved, Subscriber subscriber, Topic topic, Start start) {
         var positions = new HashMap<>(saved.load().join().byPartition());

@@ -1,13 +1,15 @@
 package org.tallystick.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.Iterator;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class IdleWaitTest {
     private static final Duration IDLE = Duration.ofSeconds(30);
@@ -16,7 +18,8 @@ class IdleWaitTest {
 
     @Test
     void briefHoldUpsDoNotAddUpToAFailure() {
-        Iterator<Boolean> heldUp = List.of(true, false, true, false, true, false, true, false, false).iterator();
+        Iterator<Boolean> heldUp = List.of(true, false, true, false, true, false, true, false, false)
+                .iterator();
 
         assertThat(next(List::of, heldUp::next)).isEmpty();
         assertThat(heldUp).isExhausted();
@@ -36,9 +39,14 @@ class IdleWaitTest {
     }
 
     private List<String> next(Supplier<List<String>> messages, BooleanSupplier isHeldUp) {
-        return new IdleWait<>("releases", wait -> {
-            now = now.plus(wait);
-            return messages.get();
-        }, isHeldUp, () -> now.toNanos()).next(IDLE);
+        return new IdleWait<>(
+                        "releases",
+                        wait -> {
+                            now = now.plus(wait);
+                            return messages.get();
+                        },
+                        isHeldUp,
+                        () -> now.toNanos())
+                .next(IDLE);
     }
 }

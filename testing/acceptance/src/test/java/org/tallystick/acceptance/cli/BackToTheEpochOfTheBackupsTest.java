@@ -39,7 +39,7 @@ class BackToTheEpochOfTheBackupsTest {
             Files.copy(folder.resolve("founding.json"), folder.resolve("latest.json"), REPLACE_EXISTING);
             Files.writeString(exchange.files.configFile(ROTATED), configuration);
             Files.delete(Path.of(exchange.files.profileFile() + ".roster"));
- Files.delete(folder.resolve("next.key"));
+            Files.delete(folder.resolve("next.key"));
             Files.delete(folder.resolve("next.pub"));
             restoreAndReport(exchange, 2);
             signAndEnact(exchange, 2);

@@ -25,9 +25,9 @@ final class PublisherIds implements Sequencer.Ids {
     private static final int SESSIONS_PER_MILLI = 1 << 16;
 
     /** Clocks that differ by no more are taken to be right. */
- private static final long AGREEMENT_MILLIS = 1_000;
+    private static final long AGREEMENT_MILLIS = 1_000;
 
- private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final MemberClocks clocks;
     private final AppId app;
 
@@ -39,10 +39,10 @@ final class PublisherIds implements Sequencer.Ids {
     private @Nullable PublisherId current;
     private long firstAcknowledgedMillis = Long.MAX_VALUE;
     private boolean hasReachedLastSession;
- private boolean hasAgreedWithALeader;
+    private boolean hasAgreedWithALeader;
 
- /** The highest session that was logged before this process's first acknowledgement. */
- private long lastPredecessor;
+    /** The highest session that was logged before this process's first acknowledgement. */
+    private long lastPredecessor;
 
     /** A partition's certified time, and the ID that is used there until this client's clock has reached that time. */
     private record Ahead(long timeMillis, PublisherId id) {}
@@ -211,7 +211,7 @@ final class PublisherIds implements Sequencer.Ids {
     @Override
     public void onAcknowledged(long timeMillis) {
         hasAgreedWithALeader |= Math.abs(scheduler.wallMillis() - timeMillis) <= AGREEMENT_MILLIS;
- firstAcknowledgedMillis = Math.min(firstAcknowledgedMillis, timeMillis);
+        firstAcknowledgedMillis = Math.min(firstAcknowledgedMillis, timeMillis);
     }
 
     /** A predecessor with a fast clock, whose last slice was logged late, looks like a successor. So a close call takes clocks that agree. */

@@ -1,12 +1,13 @@
 package org.tallystick.client.engine.subscribe;
-import org.tallystick.ledger.wire.PartitionHeight;
-import org.tallystick.client.engine.route.QuorumQuery;
-import org.tallystick.client.engine.verify.MemberSet;
-import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
-import java.util.concurrent.CompletableFuture;
+
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.verify.MemberSet;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** Asks the members whether some of a subscriber's partitions have batches that it has yet to get. Their heights are unproven, so it counts them. */
 final class BacklogCheck {
@@ -37,9 +38,15 @@ final class BacklogCheck {
     private CompletableFuture<Boolean> ask() {
         var isBehind = new CompletableFuture<Boolean>();
         MemberSet members = fetcher.route.members;
-        List<Integer> partitions = assignments.stream().map(one -> one.cursor.partition).toList();
-        QuorumQuery.runUntil(fetcher.route, id -> new ToNode.HeadQuery(id, partitions), this::take, answers -> level >= members.quorum(),
-                answers -> isBehind.complete(level < members.quorum() && (!isMemberInUseLevel || ahead > members.maxFaulty())));
+        List<Integer> partitions =
+                assignments.stream().map(one -> one.cursor.partition).toList();
+        QuorumQuery.runUntil(
+                fetcher.route,
+                id -> new ToNode.HeadQuery(id, partitions),
+                this::take,
+                answers -> level >= members.quorum(),
+                answers -> isBehind.complete(
+                        level < members.quorum() && (!isMemberInUseLevel || ahead > members.maxFaulty())));
         return isBehind;
     }
 

@@ -119,7 +119,8 @@ final class Fetcher implements RouteUser {
     /** Whether a member has taken the partition on, and owes no proven batch. A node confirms a subscription before it refuses it, so a refusal counts for a while. */
     boolean isServed(Assignment assignment) {
         return link != null
-                && !route.isSilent() && (assignment.debt == null || assignment.cursor.height() >= assignment.debt.height)
+                && !route.isSilent()
+                && (assignment.debt == null || assignment.cursor.height() >= assignment.debt.height)
                 && (assignment.isSubscribed || readsInStripes(assignment))
                 && scheduler.now() - assignment.refusedAtMicros > SLOW_RETRY_MICROS;
     }
@@ -448,7 +449,7 @@ final class Fetcher implements RouteUser {
         try {
             enqueue(assignment, assignment.cursor.onDelivered(range, assignment.marked(from.source())), bytes);
             assignment.unconfirmed.onRange(
-                    from.isUnconfirmed(), trusted.roster().epoch());
+                    range, from.isUnconfirmed(), trusted.roster().epoch());
             catchUp.onDelivered(range, scheduler.now());
         } catch (ClientException diverged) {
             forks.investigate(route, range.first().height(), range);
@@ -494,7 +495,8 @@ final class Fetcher implements RouteUser {
                     .map(gap -> isUnconfirmed || assignment.isTopicUnconfirmed ? gap.markedAsPossiblyStale() : gap)
                     .ifPresent(gap -> subscriber.enqueue(assignment, gap));
             if (assignment.cursor.height() != before) {
-                assignment.unconfirmed.onJump(isUnconfirmed, trusted.roster().epoch());
+                assignment.unconfirmed.onJump(
+                        proof, isUnconfirmed, trusted.roster().epoch());
             }
             if (assignment.cursor.hasUncheckedJump()) {
                 // It reads on once the members have said what the recovery kept, or have failed to.

@@ -570,7 +570,9 @@ public final class SubscriberEngine {
 
     /** Like {@link #isHeldUp}, but also true if the members have batches that have yet to arrive. */
     public CompletableFuture<Boolean> isHeldUpOrBehind() {
-        return isHeldUp() ? CompletableFuture.completedFuture(true) : BacklogCheck.mayBeBehind(fetchers).thenApply(isBehind -> isBehind || isHeldUp());
+        return isHeldUp()
+                ? CompletableFuture.completedFuture(true)
+                : BacklogCheck.mayBeBehind(fetchers).thenApply(isBehind -> isBehind || isHeldUp());
     }
 
     /** Stays connected, hands over nothing, and lets the member's credit run out. */

@@ -1,5 +1,10 @@
 package org.tallystick.client.engine.subscribe;
 
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+
 /**
  * Whether what a partition has delivered rests on a proof with retired keys that no quorum has confirmed. That ends when a confirmed
  * range continues the chain, or a quorum shows that the client had missed no change of the roster.
@@ -13,6 +18,9 @@ final class UnconfirmedReads {
     /** After a jump to a trim point, no later range says anything about what came before. */
     private boolean hasJumped;
 
+    /** The hash of the checkpoint for that jump, if nothing else before it was unconfirmed. A chain that holds it vouches for the jump. */
+    private @Nullable Digest soleCheckpoint;
+
     private int reopenedInEpoch;
     private long count;
 
@@ -20,14 +28,20 @@ final class UnconfirmedReads {
         return epoch != NONE;
     }
 
-    void onRange(boolean isUnconfirmed, int presentEpoch) {
+    void onRange(CertifiedRange range, boolean isUnconfirmed, int presentEpoch) {
+        if (soleCheckpoint != null
+                && range.batches().stream().anyMatch(batch -> batch.hash().equals(soleCheckpoint))) {
+            soleCheckpoint = null;
+            hasJumped = false;
+        }
         count += isUnconfirmed ? 1 : 0;
         if (!hasJumped) {
             epoch = isUnconfirmed ? presentEpoch : NONE;
         }
     }
 
-    void onJump(boolean isUnconfirmed, int presentEpoch) {
+    void onJump(CertifiedCheckpoint proof, boolean isUnconfirmed, int presentEpoch) {
+        soleCheckpoint = isUnconfirmed && !exist() ? proof.batch().header().hash() : null;
         if (isUnconfirmed) {
             count++;
             epoch = Math.min(epoch, presentEpoch);

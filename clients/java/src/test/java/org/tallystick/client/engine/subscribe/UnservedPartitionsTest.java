@@ -1,19 +1,19 @@
 package org.tallystick.client.engine.subscribe;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tallystick.ledger.wire.PartitionHeight;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -69,14 +69,15 @@ class UnservedPartitionsTest {
         assertThat(subscriber.isHeldUp()).isTrue();
     }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBacklogThatHasYetToArriveIsNoIdleness(boolean isAllSilent) {
         exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
         exchange.runFor(1_000);
         assertThat(exchange.await(subscriber.isHeldUpOrBehind())).isFalse();
 
-        exchange.nodes.forEach(node -> node.says = message -> isAllSilent || message instanceof ToClient.Deliver ? null : message);
+        exchange.nodes.forEach(node ->
+                node.says = message -> isAllSilent || message instanceof ToClient.Deliver ? null : message);
         exchange.write(ScriptedExchange.FIRST_ID, "on its way");
 
         assertThat(exchange.await(subscriber.isHeldUpOrBehind())).isTrue();
@@ -86,7 +87,10 @@ class UnservedPartitionsTest {
     void twoLiarsCannotMakeABacklogUp() {
         exchange.nodes.get(6).crashes();
         var invented = List.of(new PartitionHeight(ScriptedExchange.FIRST_ID, 9));
-        exchange.nodes.subList(1, 3).forEach(liar -> liar.says = message -> message instanceof ToClient.Heads heads ? new ToClient.Heads(heads.id(), invented) : message);
+        exchange.nodes
+                .subList(1, 3)
+                .forEach(liar -> liar.says = message ->
+                        message instanceof ToClient.Heads heads ? new ToClient.Heads(heads.id(), invented) : message);
         exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
         exchange.runFor(1_000);
 
