@@ -280,16 +280,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-9](bug-kc-9.md) | KC-9: a former member, or a revoked app, could open later messages (open for apps) |
 | [bug-hist-205](bug-hist-205.md) | HIST-205: a growth succeeded while its partitions took nothing |
 | [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
-| [bug-kc-8](bug-kc-8.md) | KC-8: one liar could have a new client send plain text under an encrypted topic's name (open while no quorum answers) |
-| [bug-core-404](bug-core-404.md) | CORE-404: a quiet publisher sent keys by the count from before a growth |
-| [bug-core-409](bug-core-409.md) | CORE-409: a lagging group made new clients misplace keys, and deny partitions |
-| [bug-proof-205](bug-proof-205.md) | PROOF-205: a topic's deletion made a running audit say NOT SOUND |
-| [bug-core-406](bug-core-406.md) | CORE-406: on a slow line, the receipt of a message in a large batch could not be fetched |
-| [bug-conn-403](bug-conn-403.md) | CONN-403: many look-ups of receipts at once failed while all members answered |
-| [bug-core-408](bug-core-408.md) | CORE-408: `tally publish` failed at its agreed rate, and left holes |
 | [bug-lib-504](bug-lib-504.md) | LIB-504: `tally subscribe --idle` never ended in an outage, and then failed when peers joined |
 | [bug-client-601](bug-client-601.md) | CLIENT-601: a true gap that was taken without a quorum stopped a subscriber at the next change of keys |
-| [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher held up its client |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
 | [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |
 | [bug-new-client-71](bug-new-client-71.md) | NEW-CLIENT-71: an app whose credential a change of the roster had voided was never told |
@@ -553,27 +545,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-301](bug-conn-301.md) | CONN-301: a second team's MirrorMaker stopped the first one's copy, and doubled both |
 | [bug-conn-302](bug-conn-302.md) | CONN-302: the guide's MirrorMaker copied aborted transactions |
 | [bug-conn-303](bug-conn-303.md) | CONN-303: the copy of a compressed topic dropped most of its records |
-| [bug-conn-304](bug-conn-304.md) | CONN-304: `tally subscribe --idle` exits 0 in the middle of a backlog |
-| [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker put the gateway's password on every member's disk |
-| [bug-conn-306](bug-conn-306.md) | CONN-306: `client.topic` goes on naming a reader that has been removed |
-| [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group silently skips an added partition's records if group 0 is down when it starts |
-| [bug-conn-308](bug-conn-308.md) | CONN-308: a save goes on after `close`, and undoes its successor's confirmed save |
-| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that was not UTF-8 was altered and acknowledged |
-| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
-| [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeds for a deleted topic |
-| [bug-conn-301](bug-conn-301.md) | CONN-301: when a second team follows from-kafka.md, the first team's copy stops and both topics are doubled |
-| [bug-conn-302](bug-conn-302.md) | CONN-302: the guide's MirrorMaker logs aborted transactions as real records |
-| [bug-conn-303](bug-conn-303.md) | CONN-303: the copy of a compressed topic drops most of its records at once |
 | [bug-conn-304](bug-conn-304.md) | CONN-304: `tally subscribe --idle` exited 0 in the middle of a backlog |
-| [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker puts the gateway's password in the clear on every rival's disk |
+| [bug-conn-305](bug-conn-305.md) | CONN-305: MirrorMaker put the gateway's password on every member's disk |
 | [bug-conn-306](bug-conn-306.md) | CONN-306: `client.topic` gave old terms, and deleted topics, for ever |
-| [bug-conn-307](bug-conn-307.md) | CONN-307: a Kafka group silently skips an added partition's records if group 0 is down when it starts |
-| [bug-conn-308](bug-conn-308.md) | CONN-308: a save goes on after `close`, and undoes its successor's confirmed save |
-| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that is not UTF-8 is altered and acknowledged |
+| [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that was not UTF-8 was altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeded for a deleted topic |
-| [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` takes an outage for the end of the log |
 | [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` took an outage for the end of the log |
-| [bug-ops-302](bug-ops-302.md) | OPS-302: after a recovery with a loss, `tally lag` says 0 for a group that has stopped |
 | [bug-ops-303](bug-ops-303.md) | OPS-303: the live audit says SOUND while a whole group is down |
 | [bug-ops-304](bug-ops-304.md) | OPS-304: a node whose ports the roster has changed stays on the old ones, and says that it is ready |
 | [bug-rec-2](bug-rec-2.md) | REC-2: retired node keys forged a message, or blocked the plan, through a recovery report |
