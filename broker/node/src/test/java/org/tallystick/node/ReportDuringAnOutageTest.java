@@ -28,6 +28,7 @@ class ReportDuringAnOutageTest {
         String cold = "\"cold\": {\"folder\": \"unmounted\", \"seal\": \"cold.key\"}, \"member\"";
         Files.writeString(file, Files.readString(file).replace("\"member\"", cold));
         config = NodeConfig.read(file);
+        new FirstStart(config).admit();
         recovery = new NodeRecovery(config, root.resolve("recovery"), notes::add);
     }
 
