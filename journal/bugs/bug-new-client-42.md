@@ -1,6 +1,6 @@
 # NEW-CLIENT-42: a denied message can be logged once a recovery has lost its rival
 
-Where a member has kept a lock on the message, it is closed without a fix, since P1 and P4 allow no other answer. Where a member has kept only the slice, it is fixed.
+Where a member has kept a lock on the message, it has no fix, since P1 and P4 allow no other answer. That form stays a [known issue](../../docs/known-issues.md), with a marked test. Where a member has kept only the slice, it is fixed.
 So is the form in which the publisher knew its number to be taken: see [NEW-CLIENT-50](bug-new-client-50.md).
 
 **How it shows.** A developer found it with random runs of several processes of one ID against scripted members. A process signs a slice for a number that it takes to be free. The message fails with `SEQUENCE_CONFLICT` or `FENCED`, on a true proof that another slice has its place.

@@ -1,6 +1,8 @@
 # NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed
 
-This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-20](bug-new-kafka-20.md), and the author of that fix found it by reading.
+This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+
+It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-20](bug-new-kafka-20.md), and the author of that fix found it by reading.
 
 **How it shows.** The gateway answers promptly, the connection stays open, and the client gives up all the same. That took a `requestTimeout` well below the send's `timeout`, a request that arrives just as the client gives up,
 or records that the app has been repeating on purpose. The retry goes to another partition, and is logged there too.

@@ -1,6 +1,8 @@
 # NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other
 
-This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-26](bug-new-kafka-26.md), and the author of that fix found it by reading.
+This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+
+It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-26](bug-new-kafka-26.md), and the author of that fix found it by reading.
 
 **How it shows.** An app stamps two otherwise equal records itself, within a minute of sending them. The first one's answer is lost, and kafkajs gives its number to the second. That is acknowledged, and the log holds the first one's timestamp.
 

@@ -1,6 +1,8 @@
 # NEW-KAFKA-80: a confirmed commit is undone by an earlier one that arrives late
 
-This bug is fixed for consumers that join their group. For the others it was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what was left of [NEW-KAFKA-21](bug-new-kafka-21.md). A tester of the clients found it, on real processes.
+This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+
+This bug is fixed for consumers that join their group. For the others it was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what was left of [NEW-KAFKA-21](bug-new-kafka-21.md). A tester of the clients found it, on real processes.
 
 **How it showed.** A proxy closed a subscribed Java consumer's connection at its commit of 10, and passed that request on 2 s later. The consumer had meanwhile committed 10 and 20 on a new connection. The group then went on at 10, so records were processed twice.
 

@@ -1,6 +1,8 @@
 # NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key
 
-This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
+This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+
+It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
 
 **How it showed.** An idempotent kafkajs producer had a partitioner of its own that dealt all records out in turn. The connection closed in place of an answer, and a record with a key was logged in two partitions.
 

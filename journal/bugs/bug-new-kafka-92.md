@@ -1,6 +1,8 @@
 # NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too
 
-This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
+This counts as open again, since it breaks a promise whatever Kafka does. It has a marked test and a [known issue](../../docs/known-issues.md).
+
+It was once closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
 
 **How it showed.** A proxy closed the connection of an idempotent kafkajs producer on its defaults, and passed its last request on 2 s later. The record had no key.
 By then its retry had been acknowledged in another partition, and the app had sent one more record. The late try was logged too.

@@ -24,6 +24,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -197,6 +198,20 @@ class ProgressTest {
         }
 
         assertThat(follower.uncertifiedBytes()).isGreaterThan(68L * Limits.MIB);
+    }
+
+    @Test
+    @KnownBug("KB-22")
+    void savedUpLocksStayBoundedWhileNothingCanBeCertified() {
+        List<Integer> partitions = partitionsOfTheLeader(120);
+        group.hosts.forEach(host -> host.sends = _ -> false);
+
+        for (int partition : partitions) {
+            leader.deliver(0, lockOn(firstProposal(partition)));
+            group.runFor(5 * SECOND);
+        }
+
+        assertThat(follower.uncertifiedBytes()).isLessThan(100L * Limits.MIB);
     }
 
     /** No peer will take such a lock, so no view change will certify it. */

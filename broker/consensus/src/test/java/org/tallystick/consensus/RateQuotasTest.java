@@ -12,6 +12,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetLimit;
@@ -72,6 +73,22 @@ class RateQuotasTest {
 
         assertThat(secondsWorthLogged(2)).isBetween(SECONDS - 2L, SECONDS + 4L);
         assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    @KnownBug("KB-23")
+    void aLyingHomeGainsOnlyABurstFromEachFurtherLeader() {
+        List<Integer> leaders = List.of(2, 3, 4);
+        for (int i = 0; i < 4 * SECONDS; i++) {
+            for (int leader : leaders) {
+                var relay = new Relay(group.firstSlices(GREEDY, leader, IntStream.of(i), RECORD), false);
+                group.hosts.get(GREEDY).deliver(leader, relay);
+            }
+            group.runFor(SECOND / 4);
+        }
+
+        assertThat(leaders.stream().mapToLong(this::secondsWorthLogged).sum())
+                .isLessThanOrEqualTo(SECONDS + 6L * leaders.size());
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 
@@ -22,6 +23,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -77,6 +79,12 @@ class RivalLockInAReportTest {
 
     @Test
     void norOfALockedOneUnlessTheAuthoritiesChooseThat() throws InvalidProofException {
+        RecoveryPlanner planner = plannerWithTheAcknowledgedBatchOnlyLocked();
+
+        assertThatThrownBy(planner::plan).hasMessageContaining("member-2 and member-3 hold rival locks");
+    }
+
+    private RecoveryPlanner plannerWithTheAcknowledgedBatchOnlyLocked() throws InvalidProofException {
         QuorumProof prepared = exchange.node(GROUP, RESTORED).journal().stream()
                 .flatMap(record -> record instanceof JournalRecord.Proven proven
                         ? proven.indexes().stream().mapToObj(proven.quorum()::proofOf)
@@ -84,10 +92,7 @@ class RivalLockInAReportTest {
                 .filter(proof -> proof.phase() == Phase.PREPARE)
                 .findFirst()
                 .orElseThrow();
-        RecoveryPlanner planner =
-                plannerWith(new NodeReport.Claim(PARTITION, null, new LockChain(prepared, backup.batches())));
-
-        assertThatThrownBy(planner::plan).hasMessageContaining("member-2 and member-3 hold rival locks");
+        return plannerWith(new NodeReport.Claim(PARTITION, null, new LockChain(prepared, backup.batches())));
     }
 
     /** Nothing refutes the lock, so it is the base. The liars have kept the certificate of its shorter rival, which is lost (P2). */
@@ -128,6 +133,15 @@ class RivalLockInAReportTest {
                         .givesUp(backup.certificate().leaf()))
                 .as("a reader refuses the rival")
                 .isTrue();
+    }
+
+    @Test
+    @KnownBug("KB-5")
+    void theAuthoritiesNeedNotGuessWhichOfTwoLocksWasAcknowledged() throws InvalidProofException {
+        RecoveryPlanner planner = plannerWithTheAcknowledgedBatchOnlyLocked();
+
+        assertThatCode(planner::plan).doesNotThrowAnyException();
+        assertThat(planner.plan().bases().givesUp(backup.certificate().leaf())).isFalse();
     }
 
     private RecoveryPlanner plannerWith(NodeReport.Claim restored) throws InvalidProofException {

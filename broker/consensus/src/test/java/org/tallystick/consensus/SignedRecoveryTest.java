@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
@@ -107,6 +108,33 @@ class SignedRecoveryTest {
         exchange.runFor(SECOND);
 
         assertThat(exchange.node(1, REBUILT).replica.gauges().recoverySigners()).isEqualTo(3);
+    }
+
+    /** Member 0 signed a plan that was dropped. Members 1 and 2 lie, and complete it with the retired keys of 3 and 4. */
+    @Test
+    @KnownBug("KB-7")
+    void anEmptyNodeFollowsNoPlanThatLiarsHaveCompletedWithRetiredKeys() {
+        JournalRecord neverEnacted = exchange.enacted(1, 1, EMPTY);
+        List.of(3, 4).forEach(exchange::rotateAuthority);
+
+        List.of(1, 2).forEach(liar -> exchange.start(1, liar, List.of(neverEnacted)));
+        exchange.start(1, REBUILT, List.of());
+        exchange.runFor(5 * SECOND);
+
+        assertThat(exchange.node(1, REBUILT).replica.enactedRecovery()).isZero();
+    }
+
+    @Test
+    @KnownBug("KB-19")
+    void aRebuiltNodeFollowsARecoveryThoughThreeOfItsSignersHaveNewKeys() {
+        JournalRecord enacted = exchange.enacted(1, 1, EMPTY);
+        IntStream.range(0, MEMBERS).forEach(member -> exchange.start(1, member, List.of(enacted)));
+        List.of(2, 3, 4).forEach(exchange::rotateAuthority);
+
+        exchange.start(1, REBUILT, List.of());
+        exchange.runFor(30 * SECOND);
+
+        assertThat(exchange.node(1, REBUILT).replica.enactedRecovery()).isOne();
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,11 @@ import org.tallystick.consensus.inspect.SliceVerdict;
 import org.tallystick.consensus.intake.RelayWindows;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.SetPublisherBudget;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 
@@ -43,6 +48,10 @@ class UntaggedSlicesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLyingHomesFloodPassesALeaderAFewSlicesAtATimeAndGetsNobodyBlamed(boolean isShownToAll) {
+        assertThatAFloodPassesAFewSlicesAtATime(isShownToAll, UntaggedSlicesTest::withoutTags);
+    }
+
+    private void assertThatAFloodPassesAFewSlicesAtATime(boolean isShownToAll, UnaryOperator<Submission> spoil) {
         group.createPartitions(2);
         group.enact(new SetPublisherBudget("topic", 2 * FLOOD_SLICES));
         int[] mostUnderWay = {0};
@@ -61,7 +70,7 @@ class UntaggedSlicesTest {
         for (int from = 0; from < FLOOD_SLICES; from += 1_000) {
             List<Submission> bare =
                     group.firstSlices(LIAR, PARTITION, IntStream.range(from, from + 1_000), new byte[1]).stream()
-                            .map(UntaggedSlicesTest::withoutTags)
+                            .map(spoil)
                             .toList();
             for (int member : isShownToAll ? List.of(0, LEADER, 3) : List.of(LEADER)) {
                 group.hosts.get(LIAR).deliver(member, new Relay(bare, isShownToAll));
@@ -78,6 +87,21 @@ class UntaggedSlicesTest {
                 .as("logged before the honest slice")
                 .hasSizeLessThan(FLOOD_SLICES / 3);
         assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    /** The leader's own tag is right, so it cannot see that each follower must check every signature. */
+    @Test
+    @KnownBug("KB-20")
+    void soDoesAFloodWhoseTagsAreWrongForTheFollowers() {
+        assertThatAFloodPassesAFewSlicesAtATime(false, UntaggedSlicesTest::withOnlyTheLeadersTagRight);
+    }
+
+    private static Submission withOnlyTheLeadersTagRight(Submission real) {
+        byte[] encoded = real.authenticator().encode();
+        for (int follower : List.of(0, 3)) {
+            encoded[encoded.length - (4 - follower) * TagKey.TAG_BYTES] ^= 1;
+        }
+        return new Submission(real.slice(), ByteReader.decode(encoded, Authenticator::read));
     }
 
     private static int slicesLoggedAt(MemoryGroup.Host host) {

@@ -16,6 +16,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.RetainedBytes;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -82,6 +83,20 @@ class OpenBlocksTest {
 
         long taken = testStore.bytesIn("history-") + testStore.index.bytes() - before;
         assertThat((double) taken / charged).isLessThan(2.1);
+    }
+
+    /** The shares add up to half of the disk, and files that expire unevenly may need the other half. */
+    @Test
+    @KnownBug("KB-24")
+    void tinyBatchesAreChargedWhatTheyTake() throws IOException {
+        Store store = testStore.start();
+        long charged = 0;
+        for (int round = 0; round < 100; round++) {
+            charged += sendToEach(store, 0);
+            archiveRound(store);
+        }
+
+        assertThat(testStore.bytesIn("history-") + testStore.index.bytes()).isLessThanOrEqualTo(charged);
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -42,6 +43,16 @@ class RefusedCheckpointsTest {
 
     @Test
     void theyHoldUpNoMessageOfAnotherTopic() {
+        assertThatAnotherTopicGoesOn(0);
+    }
+
+    @Test
+    @KnownBug("KB-21")
+    void norDoTheRecordsThatWaitBehindThem() {
+        assertThatAnotherTopicGoesOn(48);
+    }
+
+    private void assertThatAnotherTopicGoesOn(int recordsBehindThem) {
         exchange.startAll();
         Topic brief = topicOf("brief", 48, new Retention(3_000, Retention.UNLIMITED));
         Topic lasting = topicOf("lasting", 4, Retention.DEFAULT);
@@ -69,6 +80,10 @@ class RefusedCheckpointsTest {
         assertThat(checkpoints)
                 .as("checkpoints are refused")
                 .anyMatch(batch -> exchange.member(0).height(batch.partition()) < batch.height());
+        for (int index = 0; index < recordsBehindThem; index++) {
+            desk.publish(brief, index, "next price " + index, 1000);
+            exchange.runFor(World.MILLISECOND);
+        }
 
         List<Publication> sent = IntStream.range(0, 4)
                 .mapToObj(index -> desk.publish(lasting, index, "release " + index, 10))

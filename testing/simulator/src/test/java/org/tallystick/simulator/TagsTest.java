@@ -7,14 +7,21 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Start;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
@@ -105,6 +112,34 @@ class TagsTest extends SevenMemberStory {
         assertThat(release.receipt().offset()).isOne();
         assertThat(exchange.reaches(() -> reader.unfinished().isEmpty(), SECOND))
                 .isTrue();
+    }
+
+    @Test
+    @KnownBug("KC-10")
+    void noSubscriberIsGivenAMessageThatCanHaveNoValidReceipt() {
+        var given = new ArrayList<Message>();
+        var handler = new MessageHandler() {
+            @Override
+            public void onMessage(Message message) {
+                given.add(message);
+            }
+
+            @Override
+            public void onUnreadable(ClientException error) {
+                onMessage(error.unreadable().orElseThrow());
+            }
+
+            @Override
+            public void onError(ClientException error) {}
+        };
+        new AppProcess(exchange.context(), exchange.newApp(SOUTH_PORT, "reader"), ClientOptions.DEFAULT).use(client -> {
+            var _ = client.newSubscriber(handler).subscribe(releases.name(), Start.beginning());
+        });
+
+        publishUnsigned(INSURER, EAST_BANK, EVERYONE.toArray(Integer[]::new));
+        exchange.runFor(5 * SECOND);
+
+        assertThat(given).map(Message::offset).isEmpty();
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -50,6 +51,7 @@ class LogSummaryTest {
     private ChainHead head = GENESIS;
     private long now = 1_800_000_000_000L;
     private boolean putsOffTrims;
+    private int recordBytes = 1000;
     private int level = FormatLevel.LATEST;
 
     @Test
@@ -118,6 +120,21 @@ class LogSummaryTest {
                 .mapToLong(Batch::sizeBytes)
                 .sum();
         assertThat(kept).isBetween(100_000L, 120_000L);
+    }
+
+    @Test
+    @KnownBug("CORE-204")
+    void aNewSizeLimitAlsoFreesWhatWasLoggedJustBeforeIt() {
+        retention = Retention.DEFAULT;
+        recordBytes = 1_000_000;
+        IntStream.range(0, 30).forEach(_ -> passSecond(true));
+
+        retention = new Retention(retention.millis(), 2L * recordBytes);
+        IntStream.range(0, 600).forEach(_ -> passSecond(false));
+
+        assertThat(head.nextOffset() - summary.start().head().nextOffset())
+                .as("records kept")
+                .isBetween(2L, 4L);
     }
 
     @Test
@@ -383,6 +400,14 @@ class LogSummaryTest {
         assertThat(secondsKeptAfter(10, 600, isBusy, retention)).isBetween(3600L, 4600L);
     }
 
+    @Test
+    @KnownBug("KB-9")
+    void manySmallLeapsDoNotAddUp() {
+        retention = new Retention(3600 * SECOND, Retention.UNLIMITED);
+
+        assertThat(secondsKeptAfter(30, 40, true, retention)).isGreaterThanOrEqualTo(3600);
+    }
+
     /** The true age at which the first record goes. */
     private long secondsKeptAfter(int leaps, long leapSeconds, boolean isBusy, Retention afterwards) {
         passSecond(true);
@@ -401,7 +426,7 @@ class LogSummaryTest {
     private void passSecond(boolean withRecord) {
         now += SECOND;
         if (withRecord) {
-            var records = Records.of(List.of(new byte[1000]));
+            var records = Records.of(List.of(new byte[recordBytes]));
             var header = new SliceHeader(
                     new PublisherId(new AppId((int) (head.nextOffset() % MEMBERS), "app", KEYS.publicKeys()), 0),
                     1,

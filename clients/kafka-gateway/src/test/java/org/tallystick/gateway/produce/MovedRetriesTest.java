@@ -286,6 +286,29 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
     }
 
+    @Test
+    @KnownBug("NEW-KAFKA-30")
+    void aRetryWithoutAKeyThatMovesAfterAnUnnoticedLossIsLoggedOnce() {
+        assertThatAMovedRetryIsLoggedOnceAfterAnUnnoticedLoss();
+    }
+
+    @Test
+    @KnownBug("NEW-KAFKA-91")
+    void aRetryWithAKeyThatMovesAfterAnUnnoticedLossIsLoggedOnce() {
+        keyOfRecords = new byte[1];
+
+        assertThatAMovedRetryIsLoggedOnceAfterAnUnnoticedLoss();
+    }
+
+    private void assertThatAMovedRetryIsLoggedOnceAfterAnUnnoticedLoss() {
+        attempt(deal(List.of("a"))).request.onAnswered(false);
+        nowMillis += TIMEOUT_MILLIS;
+
+        send(List.of("a"));
+
+        assertThat(log.values()).containsExactly("a");
+    }
+
     /** If they were, the retry would come back under the next number. */
     @Test
     void soItsNumbersAreNotGivenToAnotherSendBeforeItHasComeElsewhere() {
@@ -475,6 +498,20 @@ class MovedRetriesTest implements MovedRetries.Store {
 
         assertThat(log.values())
                 .containsExactlyInAnyOrderElementsOf(moves ? List.of("a", "b", "a") : List.of("a", "b"));
+    }
+
+    @Test
+    @KnownBug("NEW-KAFKA-92")
+    void aLateTryWithTheAppsOwnTimestampsIsNotLoggedBesideItsMovedRetry() {
+        delayMillis = IDLE.toMillis();
+        var first = deal(List.of("a"));
+        send(List.of("a"));
+        send(List.of("b"));
+
+        connection = connect();
+        attempt(first);
+
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.knownbugs.KnownBug;
 
 /** Kafka takes a connection's requests one after another, so whatever a consumer asks after a commit comes after that commit. */
 @SuppressWarnings("NullAway.Init")
@@ -122,6 +123,17 @@ class CommitUnderWayTest {
             commitTwentyAndThenTenLate("", -1, partition.topic());
 
             assertThat(consumer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(10));
+        }
+    }
+
+    @Test
+    @KnownBug("NEW-KAFKA-80")
+    void aLateCommitFromOutsideTheGroupDoesNotUndoAConfirmedOne() throws IOException {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        commitTwentyAndThenTenLate("", -1, partition.topic());
+
+        try (var observer = gatewayRig.consumer(group, "enable.auto.commit=false")) {
+            assertThat(observer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(20));
         }
     }
 

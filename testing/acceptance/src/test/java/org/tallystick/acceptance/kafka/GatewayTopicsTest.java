@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -29,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.log.Retention;
@@ -197,6 +202,28 @@ class GatewayTopicsTest {
         assertThat(rig.client.topic("windows").join().retention().millis()).isEqualTo(60_000);
         assertThat(List.of(cleanupPolicyOf("table"), cleanupPolicyOf("windows"), cleanupPolicyOf("lasting")))
                 .containsExactly("compact", "compact,delete", "delete");
+    }
+
+    /** Streams gives such a topic no retention, and deletes what it has read. */
+    @Test
+    @KnownBug(value = "KC-24", failsWith = ExecutionException.class)
+    void anAppFreesWhatItHasReadOfItsOwnRepartitionTopic() throws Exception {
+        var partition = new TopicPartition("counts-repartition", 0);
+        create(partition.topic(), Map.of("retention.ms", "-1"));
+        try (var producer = rig.producer(rig.loginAs("ana", port))) {
+            producer.send(new ProducerRecord<>(partition.topic(), 0, "key", "read"))
+                    .get();
+        }
+
+        admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+
+        assertThat(admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                        .partitionResult(partition)
+                        .get()
+                        .offset())
+                .isOne();
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.tallystick.client.Register;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 
@@ -306,6 +307,47 @@ class KafkajsRetryTest {
         assertThat(gatewayRig.log(topic))
                 .map(message -> message.content().timestampMillis())
                 .containsExactly(nowMillis, nowMillis);
+    }
+
+    @Test
+    @KnownBug("NEW-KAFKA-31")
+    void anAcknowledgedEventIsLoggedWithItsOwnTimestampThoughAnEqualOneHadItsNumber() throws IOException {
+        String topic = gatewayRig.topic(1);
+        long nowMillis = System.currentTimeMillis();
+        produceStamped(topic, 0, nowMillis, "gate-in");
+
+        long laterMillis = System.currentTimeMillis() + 1;
+        String outcome = produceStamped(topic, 0, laterMillis, "gate-in");
+
+        assertThat(gatewayRig.log(topic))
+                .filteredOn(message -> Long.toString(message.offset()).equals(outcome))
+                .map(message -> message.content().timestampMillis())
+                .isSubsetOf(laterMillis);
+    }
+
+    @Test
+    @KnownBug("KC-20")
+    void aRetryFromAProducerWhoseClockIsMinutesBehindIsRecognised() throws IOException {
+        String topic = gatewayRig.topic(1);
+        produce(topic, 0, -300_000, "a");
+
+        assertThat(produce(topic, 0, -299_000, "a")).isEqualTo("0");
+    }
+
+    /** Its connection closes in place of the answer. The key then belongs to a new partition, where kafkajs makes its five retries. */
+    @Test
+    @KnownBug("NEW-KAFKA-94")
+    void aRecordWithAKeyIsLoggedOnceThoughItsTopicGrowsBeforeTheRetry() throws IOException {
+        String topic = gatewayRig.name("private");
+        gatewayRig.client.createTopic(topic, 2).join();
+        produceWithKeys(topic, "pay", Map.of(0, 0));
+        gatewayRig.client.growTopic(topic, 7).join();
+
+        for (int retry = 0; retry < 5; retry++) {
+            produceWithKeys(topic, "pay", Map.of(5, 0));
+        }
+
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("pay");
     }
 
     /** The first send has not had its answer, and the second has been lent its number in partition 1. */

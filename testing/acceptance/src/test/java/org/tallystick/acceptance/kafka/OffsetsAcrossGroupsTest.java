@@ -23,6 +23,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.node.local.Founding;
@@ -78,6 +79,25 @@ class OffsetsAcrossGroupsTest {
                 .containsExactly(5L, 3L, 10L);
         commit("ahead", 10);
         assertThat(resumed("ahead", 0)).as("once it has read the new records").isEqualTo(10);
+    }
+
+    @Test
+    @KnownBug("NEW-GATEWAY-1")
+    void aConsumerThatRunsThroughTheLossAndReconnectsSkipsNothing() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        try (var consumer = rig.consumer("auto.offset.reset=earliest")) {
+            List<TopicPartition> partitions = List.of(new TopicPartition(TOPIC, 0));
+            consumer.assign(partitions);
+            GatewayRig.poll(consumer, 10);
+            BackupsOfGroupOne.restoreAndRecover(rig);
+            publish(12);
+            rig.killAndRestartGateway();
+
+            assertThat(GatewayRig.poll(consumer, 1).getFirst().offset()).isEqualTo(5);
+        }
     }
 
     @Test

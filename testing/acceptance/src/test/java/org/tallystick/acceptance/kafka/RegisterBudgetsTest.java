@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
@@ -20,10 +21,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.Governance;
 import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.RetirePublishers;
@@ -59,6 +62,30 @@ class RegisterBudgetsTest {
                 claim.write(new byte[] {1}).join();
                 assertThat(claim.read().join()).hasValue(new byte[] {1});
             }
+        }
+    }
+
+    /** Each write stays for 30 days, and all of a member's registers share one allowance. */
+    @Test
+    @KnownBug("STRESS-205")
+    void aReaderThatSavesAfterEveryPollLeavesAtMostAWriteASecond() {
+        var partition = new org.tallystick.client.model.TopicPartition(topic, 0);
+        long startNanos = System.nanoTime();
+        try (var app = TallyClient.connect(
+                        gatewayRig.newProfile(6, "reader"),
+                        ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
+                var positions = app.savedPositions("billing")) {
+            for (long offset = 0; offset < 200; offset++) {
+                positions
+                        .save(Map.of(partition, new Bookmarks.Bookmark(offset, null, "")))
+                        .join();
+            }
+            long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+
+            long writes = GatewayRig.log(
+                            app, Register.topicOf(gatewayRig.exchange.roster().memberName(6)))
+                    .size();
+            assertThat(writes).isLessThanOrEqualTo(seconds + 1);
         }
     }
 

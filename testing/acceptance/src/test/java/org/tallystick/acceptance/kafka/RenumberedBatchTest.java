@@ -20,6 +20,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SliceHeader;
 
@@ -180,6 +181,17 @@ class RenumberedBatchTest {
         assertThat(produce(1, 1, 0, "small")).isEqualTo(REFUSED);
         gatewayRig.killAndRestartGateway();
         assertThat(produce(1, 1, 0, "small")).isEqualTo(REFUSED);
+    }
+
+    @Test
+    @KnownBug("KC-22")
+    void aNewRecordIsLoggedThoughItsBatchBeginsWithALoggedOne() throws IOException {
+        software = "librdkafka";
+        produce(1, 0, 0, "given up", "b");
+
+        produce(1, 1, 0, "b", "new");
+
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("given up", "b", "new");
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.Start;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A delivery takes long to cross, and all that its member says next waits behind it. Parts of it keep arriving. */
@@ -98,6 +99,12 @@ class SlowLineTest {
         eachSecond = () -> publisher.send(ScriptedExchange.text("reply").withPartition(1));
 
         theMessageGetsThrough(crossingMillis);
+    }
+
+    @Test
+    @KnownBug("CORE-407")
+    void aMessageThatTakesOverAMinuteGetsThroughToo() {
+        theMessageGetsThrough(70_000);
     }
 
     @Test
