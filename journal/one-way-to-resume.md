@@ -24,7 +24,7 @@ So a former reader's save either came first and is seen, or comes later and is c
 
 `SaveFence` has that rule. Four things lie around it.
 
-- A lone reader is also fenced once by any other process's name in the table, so a replaced process hears of that before its successor has saved.
+- A lone reader is also fenced by any other process's name in the table, until it resumes again. To fence it only once [let the older process win](bugs/bug-lib-503.md).
 - A shared group's lease knows which offsets were handed out under it, because the same process may resume a partition twice.
 - The gateway's `ReaderFence` shows a commit in the reader's table before it stores it, and refuses for the moment a commit that a reader's first write has crossed. That commit is stored, so its error is one that leaves the outcome open, and that clients retry.
 - A recovery can bring back a reader's own earlier save. Its lower number shows that, and it fences nobody.

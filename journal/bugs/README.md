@@ -114,6 +114,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-17](bug-kc-17.md) | KC-17: a confirmed save gave way to a group's older commits |
 | [bug-out-5](bug-out-5.md) | OUT-5: librdkafka could not look up a time in a busy partition |
 | [bug-stress-204](bug-stress-204.md) | STRESS-204: paused consumers kept the gateway's memory, and starved the app's other clients |
+| [bug-kc-19](bug-kc-19.md) | KC-19: a routine change of keys stopped Kafka groups |
+| [bug-kc-4](bug-kc-4.md) | KC-4: a native reader followed a thief's position, with only a line in a log |
+| [bug-lib-501](bug-lib-501.md) | LIB-501: a Kafka consumer skipped all that was kept, in a group that began at a time |
+| [bug-lib-502](bug-lib-502.md) | LIB-502: `tally subscribe` saved an offset beyond the end again |
+| [bug-lib-503](bug-lib-503.md) | LIB-503: after a rolling restart the new reader was fenced for good |
+| [bug-lib-505](bug-lib-505.md) | LIB-505: in an added partition, a replaced reader undid its successor's save |
 | [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
 
 ## Progress and leaders

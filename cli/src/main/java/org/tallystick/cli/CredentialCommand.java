@@ -174,7 +174,13 @@ final class CredentialCommand {
                                     "Only the credential with this key, from `list`. The name then stays usable with other keys, and keeps its access. Default: the name, with any key.")
                     @Nullable
                     String key,
+            // Turn it on after a routine change of keys, so that no group stops. It is off by default, because a thief can
+            // have moved a position past unread messages. See journal/bugs/bug-kc-19.md.
+            @Option(names = "--replaced", description = "The key has not leaked, so groups go on from the positions that it saved. Default: they stop there.") boolean isReplaced,
             @Mixin ProposalOptions proposal) {
+        if (isReplaced && key == null) {
+            throw new CommandException("Nothing was revoked. With --replaced, name the old key with --key.");
+        }
         if (key != null && !key.matches("[0-9a-fA-F]{64}")) {
             throw new CommandException(
                     "Nothing was revoked. A key is 64 hexadecimal digits, as in `tally credential list`.");
@@ -194,7 +200,7 @@ final class CredentialCommand {
                 // A revocation is urgent, and does not rest on the record.
                 System.err.println("Warning: " + e.getMessage());
             }
-            return List.of(new Revoke(member, app, chosen));
+            return List.of(new Revoke(member, app, chosen, isReplaced));
         });
     }
 }

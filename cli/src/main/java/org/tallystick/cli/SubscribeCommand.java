@@ -80,7 +80,8 @@ final class SubscribeCommand implements Callable<Integer> {
     private final Set<TopicPartition> warnedOf = ConcurrentHashMap.newKeySet();
 
     private @Nullable Gap firstMissed;
-    private long unreadable;
+    private volatile @Nullable PositionWarning doubt;
+private long unreadable;
 
     @Option(names = "--max", paramLabel = "N", description = "Exit after this many messages.")
     private long max = Long.MAX_VALUE;
@@ -138,6 +139,9 @@ final class SubscribeCommand implements Callable<Integer> {
         if (unreadable > 0) {
             throw new CommandException(
                     "The output is not complete: " + SafeText.count(unreadable, "message") + " could not be opened.");
+        }
+        if (doubt != null) {
+            throw new CommandException("The output may not be complete. " + doubt);
         }
         if (firstMissed != null) {
             throw new CommandException("The output is not complete: messages expired before they were read, first in "
@@ -243,17 +247,20 @@ final class SubscribeCommand implements Callable<Integer> {
     }
 
     private void resume(SavedPositions saved, Subscriber subscriber, Topic topic, Start start) {
-        var positions = new HashMap<>(saved.load().join().byPartition());
         saved.resume(subscriber, topic, start).join();
-
-        // The save makes the reported positions this key's own, so that they are reported once.
-        positions.keySet().retainAll(warnedOf);
-        if (!positions.isEmpty()) {
+        PositionWarning revoked = doubt;
+        if (revoked != null) {
+            // The save makes them this key's own, so that they are reported once.
+            var positions = new HashMap<>(saved.load().join().byPartition());
+            positions.keySet().retainAll(Set.copyOf(revoked.partitions()));
             saved.save(positions).join();
         }
     }
 
     private void onWarning(PositionWarning warning) {
+        if (warning.reason() == PositionWarning.Reason.REVOKED_KEY) {
+            doubt = warning;
+        }
         System.err.println("Warning: " + warning);
         warnedOf.addAll(warning.partitions());
     }

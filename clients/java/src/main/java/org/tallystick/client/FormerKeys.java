@@ -31,14 +31,20 @@ final class FormerKeys {
                         .toList();
     }
 
-    static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, TallyClient client) {
-        return revokedAmong(keys, client.app(), client);
-    }
-
     static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, AppId app, TallyClient client) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
                 : client.governance().readProven(catalog -> revokedAmong(keys, app, catalog));
+    }
+
+    /** Those that are revoked, unless their member has said that they were only replaced. */
+    static CompletableFuture<Set<Long>> suspectAmong(Set<Long> keys, TallyClient client) {
+        long name = RowKey.nameOf(client.app().member(), client.app().name());
+        return keys.isEmpty()
+                ? CompletableFuture.completedFuture(Set.of())
+                : client.governance().readProven(catalog -> revokedAmong(keys, client.app(), catalog).stream()
+                        .filter(key -> !catalog.publisherRules().isRevokedAsReplaced(name, key))
+                        .collect(Collectors.toSet()));
     }
 
     private static Set<Long> revokedAmong(Set<Long> keys, AppId app, Catalog catalog) {

@@ -91,7 +91,7 @@ final class GroupMembership {
     private int others;
 
     private GroupMembership(
-            TallyClient client, String group, String topic, Start otherwise, Consumer<PositionWarning> onWarning) {
+            TallyClient client, String group, String topic, Start otherwise, @Nullable Consumer<PositionWarning> onWarning) {
         this.client = client;
         this.group = group;
         this.topic = topic;
@@ -104,7 +104,7 @@ final class GroupMembership {
     }
 
     static GroupMembership begin(
-            TallyClient client, String group, String topic, Start otherwise, Consumer<PositionWarning> onWarning) {
+            TallyClient client, String group, String topic, Start otherwise, @Nullable Consumer<PositionWarning> onWarning) {
         var membership = new GroupMembership(client, group, topic, otherwise, onWarning);
         membership.thread.start();
         client.whenClosed(membership.stop);

@@ -292,7 +292,7 @@ public final class GroupPositions {
         Set<Long> keys = partitions.stream()
                 .flatMap(partition -> formerKeysOf(partition).stream())
                 .collect(Collectors.toSet());
-        return FormerKeys.revokedAmong(keys, client).thenApply(revoked -> {
+        return FormerKeys.suspectAmong(keys, client).thenApply(revoked -> {
             var warnings = new ArrayList<PositionWarning>();
             if (committed.lostAtMillis() > 0 || saved.lostAtMillis() > 0) {
                 warnings.add(new PositionWarning(Reason.EXPIRED, withoutPosition(partitions)));

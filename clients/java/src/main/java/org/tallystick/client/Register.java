@@ -146,7 +146,7 @@ public final class Register implements AutoCloseable {
                     .filter(receipt -> !Arrays.equals(key, receipt.content().key()))
                     .map(receipt -> FormerKeys.of(writerOf(receipt), client))
                     .orElse(List.of());
-            return FormerKeys.revokedAmong(Set.copyOf(keys), client)
+            return FormerKeys.revokedAmong(Set.copyOf(keys), id.app(), client)
                     .thenApply(
                             revoked -> revoked.isEmpty() ? last : new LastWrite(last.nextSequence(), Optional.empty()));
         });

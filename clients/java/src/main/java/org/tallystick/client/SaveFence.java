@@ -32,7 +32,11 @@ final class SaveFence {
                 partition -> resumed.put(partition, new Own(Objects.requireNonNull(stored.in(partition)), 0)));
     }
 
-    /** One of these partitions in which somebody else has moved the position. */
+    boolean hasResumed() {
+return !resumed.isEmpty();
+}
+
+/** One of these partitions in which somebody else has moved the position. */
     Optional<TopicPartition> movedAmong(Collection<TopicPartition> partitions, GroupPositions stored) {
         return partitions.stream()
                 .filter(partition -> isMoved(partition, stored))

@@ -74,7 +74,7 @@ public final class SavedPositions implements AutoCloseable {
     private int closings;
 
     /** @param sharing null for a lone reader */
-    SavedPositions(TallyClient client, String group, Consumer<PositionWarning> onWarning, @Nullable Sharing sharing) {
+    SavedPositions(TallyClient client, String group, @Nullable Consumer<PositionWarning> onWarning, @Nullable Sharing sharing) {
         this.client = client;
         this.group = group;
         this.startFinder = new StartFinder(client, onWarning);
@@ -168,7 +168,7 @@ public final class SavedPositions implements AutoCloseable {
             TopicLayout topic, List<TopicPartition> partitions, Start otherwise, Runnable requireOpen) {
         return read().thenCompose(found -> startFinder.prepare(found, topic, partitions, otherwise))
                 .thenCompose(starts -> inTurn(() -> writeStarts(topic, partitions, starts, requireOpen)))
-                .thenCompose(stored -> startFinder.report(stored, partitions).thenApply(told -> stored));
+                .thenCompose(stored -> startFinder.report(stored, partitions, otherwise).thenApply(told -> stored));
     }
 
     private CompletableFuture<GroupPositions> writeStarts(
@@ -209,8 +209,8 @@ public final class SavedPositions implements AutoCloseable {
      * Completes once they, or later ones, are certified. Other partitions keep theirs. If a save fails, so do those that have piled up
      * behind it.
      *
-     * <p>It fails with {@link Failure#FENCED} if another process has taken the positions over. The next save takes them back, and keeps
-     * what that process has saved. But where that has moved a position from which this reader had resumed, saves fail until it resumes again.
+     * <p>It fails with {@link Failure#FENCED} if another process has taken the positions over. A reader that has resumed can then save
+     * only once it has resumed again. For any other, the next save takes them back, and keeps what that process has saved.
      */
     public CompletableFuture<Void> save(Collection<Position> positions) {
         var bookmarks = new HashMap<TopicPartition, Bookmark>();
@@ -284,7 +284,7 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     private CompletableFuture<Void> write(Map<TopicPartition, Bookmark> newer, Runnable requireOpen) {
-        boolean wasSoleWriter = isSoleWriter;
+        boolean wasSoleWriter = isSoleWriter || (sharing == null && fence.hasResumed());
         BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> {
             requireOpen.run();
             return afterSave(committed, saved, newer, wasSoleWriter);

@@ -23,16 +23,19 @@ import org.tallystick.ledger.governance.TopicLayout;
 
 /** What a native reader asks the members, and tells its application, before it goes on from a group's positions. It writes nothing. */
 final class StartFinder {
+private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
+
     private record Doubt(
             Reason reason,
             TopicPartition partition,
             @Nullable Bookmark bookmark) {}
 
     private final TallyClient client;
-    private final Consumer<PositionWarning> onWarning;
+    private final @Nullable Consumer<PositionWarning> onWarning;
     private final Set<Doubt> reported = ConcurrentHashMap.newKeySet();
 
-    StartFinder(TallyClient client, Consumer<PositionWarning> onWarning) {
+    /** @param onWarning null if the application does not listen */
+StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
         this.client = client;
         this.onWarning = onWarning;
     }
@@ -52,10 +55,10 @@ final class StartFinder {
                     Reason.NOT_IN_THE_LOG,
                     partitions.stream().filter(unfounded::containsKey).toList());
             requireNoSkip(warning, otherwise);
-            reportOnce(warning, positions);
+            reportOnce(warning, positions, otherwise);
             var unbegun = new ArrayList<>(fresh);
             unbegun.addAll(warning.partitions());
-            return report(positions, partitions)
+            return report(positions, partitions, otherwise)
                     .thenCompose(told -> locate(unbegun, otherwise))
                     .thenApply(located -> new Starts(located, unfounded));
         });
@@ -63,7 +66,7 @@ final class StartFinder {
 
     private static void requireNoSkip(PositionWarning warning, Start otherwise) {
         if (!warning.partitions().isEmpty()
-                && (otherwise == Start.Landmark.END || otherwise == Start.Landmark.LATEST_CHECKPOINT)) {
+                && isAtTheEnd(otherwise)) {
             throw new ClientException(
                     Failure.POSITION_EXPIRED,
                     warning + " So nothing was read. Start at the earliest"
@@ -71,22 +74,46 @@ final class StartFinder {
         }
     }
 
-    CompletableFuture<Void> report(GroupPositions positions, List<TopicPartition> partitions) {
+    CompletableFuture<Void> report(GroupPositions positions, List<TopicPartition> partitions, Start otherwise) {
         return positions
                 .warningsAbout(partitions, client)
-                .thenAccept(warnings -> warnings.forEach(warning -> reportOnce(warning, positions)));
+                .thenAccept(warnings -> warnings.forEach(warning -> reportOnce(warning, positions, otherwise)));
     }
 
-    private void reportOnce(PositionWarning warning, GroupPositions positions) {
+    private void reportOnce(PositionWarning warning, GroupPositions positions, Start otherwise) {
         List<Doubt> news = warning.partitions().stream()
                 .map(partition -> new Doubt(warning.reason(), partition, positions.in(partition)))
                 .filter(doubt -> !reported.contains(doubt))
                 .toList();
         if (!news.isEmpty()) {
-            onWarning.accept(new PositionWarning(
-                    warning.reason(), news.stream().map(Doubt::partition).toList()));
+            tell(new PositionWarning(warning.reason(), news.stream().map(Doubt::partition).toList()), positions, otherwise);
             reported.addAll(news);
         }
+    }
+
+    /** A line in a log does not tell an application that it may be about to skip messages. */
+    private void tell(PositionWarning warning, GroupPositions positions, Start otherwise) {
+        if (onWarning != null) {
+            onWarning.accept(warning);
+        } else if (warning.reason() == Reason.REVOKED_KEY && maySkip(warning.partitions(), positions, otherwise)) {
+            throw new ClientException(
+                    Failure.POSITION_EXPIRED,
+                    warning + " Nothing was read. To go on, save the right position, or pass a listener for such warnings.");
+        } else {
+            LOG.log(System.Logger.Level.WARNING, warning.toString());
+        }
+    }
+
+    private static boolean maySkip(List<TopicPartition> doubted, GroupPositions positions, Start otherwise) {
+        boolean mayBeCleared = positions.hasRecentLoss(Reason.REVOKED_KEY, System.currentTimeMillis());
+        return doubted.stream().anyMatch(partition -> {
+            Bookmark bookmark = positions.in(partition);
+            return bookmark == null ? mayBeCleared && isAtTheEnd(otherwise) : bookmark.nextOffset() > 0 || bookmark.fromTimeMillis() > 0;
+        });
+    }
+
+    private static boolean isAtTheEnd(Start start) {
+        return start == Start.Landmark.END || start == Start.Landmark.LATEST_CHECKPOINT;
     }
 
     /** Anything can be committed through the gateway. A reader that waited for such an offset would pass all messages below it. */

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -271,13 +272,9 @@ public final class TallyClient implements AutoCloseable {
         return new Register(this, name, Register.Kind.APP_WIDE);
     }
 
-    /** Where a reader, or the Kafka consumer group, of this name goes on. Warnings about its positions are logged. */
+    /** Where a reader, or the Kafka consumer group, of this name goes on. It does not resume from what a revoked key may have moved. Other warnings are logged. */
     public SavedPositions savedPositions(String group) {
-        return savedPositions(group, TallyClient::log);
-    }
-
-    private static void log(PositionWarning warning) {
-        System.getLogger(SavedPositions.class.getName()).log(System.Logger.Level.WARNING, warning.toString());
+        return new SavedPositions(this, group, null, null);
     }
 
     /** @param onWarning hears, before {@link SavedPositions#resume} starts to read, which positions are in doubt. It must not block. If it throws, nothing is read */
@@ -286,16 +283,20 @@ public final class TallyClient implements AutoCloseable {
     }
 
     /**
-     * Reads a share of the topic's partitions, beside the app's other processes that join this group. Warnings about its positions are logged.
+     * Reads a share of the topic's partitions, beside the app's other processes that join this group. Positions that are in doubt are treated as by {@link #savedPositions(String)}.
      *
      * @param otherwise where the group starts if it has no {@linkplain #savedPositions saved positions} in the topic
      */
     public GroupSubscriber joinGroup(String group, String topic, Start otherwise) {
-        return joinGroup(group, topic, otherwise, TallyClient::log);
+        return join(group, topic, otherwise, null);
     }
 
     /** @param onWarning as for {@link #savedPositions(String, Consumer)} */
     public GroupSubscriber joinGroup(String group, String topic, Start otherwise, Consumer<PositionWarning> onWarning) {
+        return join(group, topic, otherwise, onWarning);
+    }
+
+    private GroupSubscriber join(String group, String topic, Start otherwise, @Nullable Consumer<PositionWarning> onWarning) {
         if (otherwise instanceof Position) {
             throw new IllegalArgumentException("A position belongs to one partition, so a group cannot start there");
         }

@@ -103,13 +103,13 @@ final class DoubtedOffsets {
     /** An expired offset would send the consumer to the end, past a backlog that waits beyond the group's true offset. */
     private CompletableFuture<Void> startIfLongOutdated(TopicPartition asked) {
         Bookmark lowest = saved.byPartition().get(asked);
-        if (lowest == null || !positions.isLowestOfSeveral(asked)) {
+        if (lowest == null || !(positions.isLowestOfSeveral(asked) || (lowest.fromTimeMillis() > 0 && lowest.nextOffset() == 0))) {
             return CompletableFuture.completedFuture(null);
         }
         return unlessUnreadable(startOf(asked).thenAccept(start -> {
             if (lowest.nextOffset() < start) {
                 LOG.warn(
-                        "The group {} of {} had offsets in {} under several keys. The records from the lowest, {}, up to {} have"
+                        "The group {} of {} has no exact offset in {}, as it began at a time or had several keys. The records from {} up to {} have"
                                 + " expired, and it goes on there. Check that the app has processed them.",
                         group,
                         app.name(),

@@ -50,7 +50,7 @@ public sealed interface Change extends Encodable
             case SetAppBytes.TYPE -> SetAppBytes.read(in);
             case SetAppRate.TYPE -> SetAppRate.read(in);
             case SetCreators.TYPE -> SetCreators.read(in);
-            case Revoke.TYPE -> Revoke.read(in);
+            case Revoke.TYPE, Revoke.TYPE_IF_REPLACED -> Revoke.read(in);
             case RetirePublishers.TYPE -> RetirePublishers.read(in);
             case SetPublisherBudget.TYPE -> SetPublisherBudget.read(in);
             case ChangeSeat.TYPE -> ChangeSeat.read(in);

@@ -62,6 +62,7 @@ public final class PublisherRules {
         long lastHeight;
         long wholeNameAt = NEVER;
         final Map<Long, Long> bySigner = new HashMap<>();
+final Map<Long, Boolean> isReplacedBySigner = new HashMap<>();
 
         /** Runs of retired instances that do not overlap, by their first. */
         final NavigableMap<Long, Run> retired = new TreeMap<>();
@@ -124,6 +125,12 @@ public final class PublisherRules {
     public long revokedAt(long name, long signer) {
         Endings ofName = byName.get(name);
         return ofName == null ? NEVER : ofName.bySigner.getOrDefault(signer, NEVER);
+    }
+
+    /** See {@link Revoke#isReplaced}. */
+    public boolean isRevokedAsReplaced(long name, long signer) {
+        Endings ofName = byName.get(name);
+        return ofName != null && ofName.isReplacedBySigner.getOrDefault(signer, false);
     }
 
     /** The last height that ended any of the seat's IDs, or 0. */
@@ -224,6 +231,7 @@ public final class PublisherRules {
             endings.wholeNameAt = Math.min(endings.wholeNameAt, height);
         } else {
             endings.bySigner.putIfAbsent(RowKey.signerOf(revoke.key()), height);
+endings.isReplacedBySigner.put(RowKey.signerOf(revoke.key()), revoke.isReplaced());
         }
     }
 

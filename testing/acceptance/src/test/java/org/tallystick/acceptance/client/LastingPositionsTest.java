@@ -98,11 +98,15 @@ class LastingPositionsTest {
     }
 
     private void revoke(TallyClient whom, TallyClient through) {
+        revoke(whom, through, false);
+    }
+
+    private void revoke(TallyClient whom, TallyClient through, boolean isReplaced) {
         var app = Objects.requireNonNull(profiles.get(whom)).credential().app();
         var change = new Revoke(
                 exchange.roster().memberName(app.member()),
                 app.name(),
-                app.keys().signing());
+                app.keys().signing(), isReplaced);
         through.governance()
                 .propose(exchange.folder().authority(app.member()), "leaked", change)
                 .join();
@@ -232,6 +236,25 @@ class LastingPositionsTest {
         fresh.savedPositions("billing").save(at("leaked", 0, 500)).join();
         resume(fresh, topic, Start.end());
         assertThat(warnings).hasSize(1);
+    }
+
+    @Test
+    void aReaderThatDoesNotListenStopsThereUnlessTheKeyWasOnlyReplaced() {
+        TallyClient old = newKeys(0, "deaf");
+        TallyClient fresh = newKeys(0, "deaf");
+        Topic topic = topic(fresh, "deaf", 1);
+        publish(fresh, "deaf", "first");
+        publish(fresh, "deaf", "second");
+        old.savedPositions("billing").save(at("deaf", 1)).join();
+        Subscriber subscriber = fresh.newSubscriber();
+        Runnable resume = () -> fresh.savedPositions("billing").resume(subscriber, topic, Start.earliest()).join();
+
+        revoke(old, fresh, true);
+        resume.run();
+        assertThat(next(subscriber)).isEqualTo("second");
+
+        revoke(old, fresh);
+        assertFails(Failure.POSITION_EXPIRED, resume);
     }
 
     @Test

@@ -342,6 +342,21 @@ class SavedPositionsTest {
     }
 
     @Test
+    void aReplacedReaderDoesNotTakeThePositionsBackByTryingAgain() {
+        var first = new TopicPartition("rolling", 0);
+        var added = new TopicPartition("rolling", 1);
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            SavedPositions earlier = client.savedPositions("rolling");
+            SavedPositions later = client.savedPositions("rolling");
+            earlier.resume(client.newSubscriber(), topicWith(0, "rolling", client), Start.earliest()).join();
+            later.resume(client.newSubscriber(), client.growTopic("rolling", 2).join().topic(), Start.earliest()).join();
+
+            assertThat(List.of(first, first, added)).noneMatch(partition -> succeeds(save(earlier, partition, 100)));
+            assertThat(succeeds(save(later, first, 500))).isTrue();
+        }
+    }
+
+    @Test
     void aCommittedOffsetBeyondTheEndIsNotWaitedFor() {
         var partition = new TopicPartition("mirrored", 0);
         try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {

@@ -1,5 +1,8 @@
 package org.tallystick.acceptance.kafka;
 
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.Revoke;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.EOFException;
@@ -229,6 +232,34 @@ class ResumedOffsetsTest {
                 consumer.poll(Duration.ofMillis(100));
             }
             return consumer.assignment().size();
+        }
+    }
+
+    @Test
+    void aRoutineChangeOfKeysNeitherStopsAGroupNorSendsItToTheStart() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        client.createTopic("unread", 1).join();
+        publish(2);
+        ClientProfile old = newKeys();
+        runtime.connect(old, ClientOptions.DEFAULT).savedPositions(GROUP).save(Map.of(ORDERS, new Bookmark(1, null, ""))).join();
+        var replaced = new Revoke(exchange.roster().memberName(0), "desk", old.credential().app().keys().signing(), true);
+        client.governance().propose(exchange.folder().authority(0), "new keys", replaced).join();
+
+        try (var _ = gatewayOf(profile)) {
+            assertThat(resumedOffset(ORDERS)).isOne();
+            assertThat(resumedOffset(new TopicPartition("unread", 0))).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aGroupThatBeganAtATimeWhichHasExpiredGetsAllThatIsKept() throws IOException {
+        Topic topic = client.createTopic(ORDERS.topic(), 1, new Retention(1000, Retention.UNLIMITED)).join().topic();
+        publish(3);
+        GatewayRig.until("all had expired", () -> client.span(ORDERS).join().start().nextOffset() == 3);
+        client.savedPositions(GROUP).resume(client.newSubscriber(), topic, Start.time(1)).join();
+
+        try (var _ = gatewayOf(profile)) {
+            assertThat(resumedOffset(ORDERS)).isEqualTo(3);
         }
     }
 
