@@ -120,6 +120,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-502](bug-lib-502.md) | LIB-502: `tally subscribe` saved an offset beyond the end again |
 | [bug-lib-503](bug-lib-503.md) | LIB-503: after a rolling restart the new reader was fenced for good |
 | [bug-lib-505](bug-lib-505.md) | LIB-505: in an added partition, a replaced reader undid its successor's save |
+| [bug-hist-204](bug-hist-204.md) | HIST-204: a group's subscribers stopped while the nodes of their positions were down |
+| [bug-lib-202](bug-lib-202.md) | LIB-202: a group of sixteen evicted healthy subscribers |
 | [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
 
 ## Progress and leaders

@@ -18,4 +18,8 @@ No gateway can mend that for every client: once the new branch has grown past th
 **Second reading.** The error was forgotten if the consumer paused the partition for 30 s: see [NEW-KAFKA-3](bug-new-kafka-3.md).
 
 **Committed offsets.** A commit now [stores its recovery](../facts-beside-an-offset.md). A group that asks for its offsets after a loss is given the first lost offset, a native reader is warned with `NOT_IN_THE_LOG`, and `tally lag` says `diverged`.
-`OffsetsAcrossGroupsTest#aGroupThatHadReadLostRecordsGoesOnWhereTheLossBegins` shows that. Still open is a consumer that keeps its offset in memory across the recovery, on a connection that has served it no record of that partition.
+`OffsetsAcrossGroupsTest#aGroupThatHadReadLostRecordsGoesOnWhereTheLossBegins` shows that. 
+A member that runs through the recovery has its next commit refused with `ILLEGAL_GENERATION`, if the group's stored offset is among the lost. It then loses its partitions, and asks again (`#aMemberThatRunsThroughALossIsSentBackToTheRecordsThatItHasPassed`).
+To do so after every recovery would fail commits where nothing was lost.
+
+**Still open** is a running consumer that reconnects, and that either assigns itself partitions or had committed none of the lost records.

@@ -57,7 +57,10 @@ final class GroupMembership {
             Failure.RECEIPT_EXPIRED,
             Failure.FENCED);
 
-    final PartitionLeases leases = new PartitionLeases();
+    /** A save that is under way. The beats go on meanwhile. */
+private record Write(PartitionLeases.Save save, CompletableFuture<Void> written) {}
+
+final PartitionLeases leases = new PartitionLeases();
     final CompletableFuture<Void> started = new CompletableFuture<>();
 
     private final long id = RANDOM.nextLong();
@@ -87,7 +90,8 @@ final class GroupMembership {
     private long lookedAtNanos = System.nanoTime();
     private long beatAtNanos = System.nanoTime();
     private long saveAtNanos = System.nanoTime();
-    private long beats;
+    private @Nullable Write writing;
+private long beats;
     private int others;
 
     private GroupMembership(
@@ -174,18 +178,27 @@ final class GroupMembership {
     private void step() throws InterruptedException {
         if (System.nanoTime() - beatAtNanos >= 0) {
             boolean isStuck = System.nanoTime() - polledAtNanos > MAX_POLL_GAP.toNanos();
-            beatAtNanos = System.nanoTime() + BEAT.toNanos();
+            beatAtNanos = System.nanoTime() + beatNanos();
             if (!succeeds(isStuck ? this::withdraw : this::beat)) {
                 beatAtNanos = System.nanoTime() + pauseNanos(1);
             }
         }
-        PartitionLeases.Save due = System.nanoTime() - saveAtNanos >= 0 ? leases.nextSave() : null;
+        Write underWay = writing;
+        PartitionLeases.Save due = underWay == null && System.nanoTime() - saveAtNanos >= 0 ? leases.nextSave() : null;
         if (due != null) {
-            boolean isSaved = succeeds(() -> write(due));
+            writing = write(due);
+        } else if (underWay != null && underWay.written.isDone()) {
+            writing = null;
+            boolean isSaved = succeeds(() -> finish(underWay));
             saveAtNanos = System.nanoTime() + pauseNanos(isSaved ? others : Math.max(1, others));
         } else if (!isLeaving || leases.nextSave() != null) {
             rest();
         }
+    }
+
+    /** A large group beats less often. If it asked for more writes than its register can take, chance would decide whose get in. */
+    private long beatNanos() {
+        return Math.max(BEAT.toNanos(), (others + 1) * TURN.toNanos());
     }
 
     private void rest() throws InterruptedException {
@@ -254,7 +267,7 @@ final class GroupMembership {
         long beganAtMillis = System.currentTimeMillis();
         register.replace(version, after.encode()).get();
         leases.renew(beganAtNanos, beganAtMillis, after.shareOf(id));
-        others = after.entries().size() - 1;
+        
         takeUp(
                 found,
                 after.partitionsOf(id).stream()
@@ -286,13 +299,14 @@ final class GroupMembership {
                 .collect(Collectors.toSet());
         List<GroupAssignment.Entry> theirs =
                 found.without(entry -> entry.subscriber() == id).entries();
-        firstSeenAtNanos.keySet().retainAll(theirs);
+        others = theirs.size();
+firstSeenAtNanos.keySet().retainAll(theirs);
         var silent = new HashSet<GroupAssignment.Entry>();
         for (GroupAssignment.Entry entry : theirs) {
             long silenceNanos = nowNanos - firstSeenAtNanos.computeIfAbsent(entry, any -> nowNanos);
             if (silenceNanos > SILENCE.toNanos()) {
                 silent.add(entry);
-            } else if (!known.contains(entry.subscriber()) || silenceNanos > 2 * BEAT.toNanos()) {
+            } else if (!known.contains(entry.subscriber()) || silenceNanos > 2 * beatNanos()) {
                 unheard.add(entry);
             }
         }
@@ -310,13 +324,19 @@ final class GroupMembership {
         }
     }
 
-    private void write(PartitionLeases.Save due) throws InterruptedException, ExecutionException {
+    private Write write(PartitionLeases.Save due) {
         if (others > 0) {
             positions.expectOtherWrites();
         }
+        CompletableFuture<Void> written = positions.save(due.positions());
+        written.whenComplete((done, error) -> LockSupport.unpark(thread));
+        return new Write(due, written);
+    }
+
+    private void finish(Write ended) throws InterruptedException, ExecutionException {
         try {
-            positions.save(due.positions()).get();
-            leases.onSaved(due);
+            ended.written.get();
+            leases.onSaved(ended.save);
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof ClientException moved) || moved.failure() != Failure.FENCED) {
                 throw e;

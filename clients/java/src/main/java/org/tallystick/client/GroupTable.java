@@ -159,7 +159,11 @@ public final class GroupTable {
         return row(group).bookmarks;
     }
 
-    Row row(String group) {
+    public CommitFacts factsOf(String group, TopicPartition partition) {
+return CommitFacts.in(row(group).formerKeysOf(partition));
+}
+
+Row row(String group) {
         return rows.getOrDefault(group, Row.NONE);
     }
 

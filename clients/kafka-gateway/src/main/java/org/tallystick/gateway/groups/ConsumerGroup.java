@@ -357,6 +357,12 @@ final class ConsumerGroup {
         return Errors.NONE;
     }
 
+    /** Its consumers lose their partitions, whatever their assignor, and so ask for their offsets again. */
+    void endGeneration(long nowMillis) {
+        generation++;
+        rebalance(nowMillis);
+    }
+
     /** Sends its consumers to look for another coordinator. */
     void dissolve(long nowMillis) {
         List.copyOf(consumers.values()).forEach(consumer -> remove(consumer, Errors.NOT_COORDINATOR, nowMillis));

@@ -76,14 +76,9 @@ final class DoubtedOffsets {
         if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
             return CompletableFuture.completedFuture(null);
         }
-        return unlessUnreadable(recoveries
-                .of(asked)
-                .thenCompose(last -> last.number() <= recovery
-                        ? CompletableFuture.completedFuture(null)
-                        : partitionOf(asked)
-                                .thenCompose(
-                                        partition -> app.client().keptUpTo(partition, stored.nextOffset(), recovery))
-                                .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
+        return unlessUnreadable(recoveries.of(asked).thenCompose(last -> recoveries
+                .keptUpTo(asked, stored.nextOffset(), recovery, last.number())
+                .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
     }
 
     private void setBack(TopicPartition asked, long committed, long kept, int recovery) {
@@ -96,8 +91,10 @@ final class DoubtedOffsets {
                     asked,
                     kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
-            given.onSetBack(group, asked, recovery);
-        }
+            }
+if (recovery > 0) {
+given.onChecked(group, asked, recovery);
+}
     }
 
     /** An expired offset would send the consumer to the end, past a backlog that waits beyond the group's true offset. */

@@ -16,17 +16,21 @@ final class GivenStarts {
 
     private final LinkedHashMap<InTopic, Integer> firstPartitionCounts = new LinkedHashMap<>();
 
-    /** The recovery for which a group has been set back. */
-    private final LinkedHashMap<InPartition, Integer> setBack = new LinkedHashMap<>();
+    /** The last recovery whose log the group is known to be reading. */
+    private final LinkedHashMap<InPartition, Integer> checked = new LinkedHashMap<>();
 
     synchronized void onFirstStart(String group, String topic, int partitionCount) {
         firstPartitionCounts.putIfAbsent(new InTopic(ConsumerTrace.hashOf(group), topic), partitionCount);
         bound(firstPartitionCounts);
     }
 
-    synchronized void onSetBack(String group, TopicPartition partition, int recovery) {
-        setBack.put(new InPartition(ConsumerTrace.hashOf(group), partition), recovery);
-        bound(setBack);
+    synchronized boolean readsLogOf(String group, TopicPartition partition, int recovery) {
+        return Objects.equals(checked.get(new InPartition(ConsumerTrace.hashOf(group), partition)), recovery);
+    }
+
+    synchronized void onChecked(String group, TopicPartition partition, int recovery) {
+        checked.put(new InPartition(ConsumerTrace.hashOf(group), partition), recovery);
+        bound(checked);
     }
 
     private static void bound(SequencedMap<?, ?> entries) {
@@ -47,7 +51,7 @@ final class GivenStarts {
         long hash = ConsumerTrace.hashOf(group);
         boolean isRepeated = isSameOffset
                 && stored.recovery() != CommitFacts.UNKNOWN_RECOVERY
-                && !Objects.equals(setBack.get(new InPartition(hash, partition)), lastRecovery);
+                && !readsLogOf(group, partition, lastRecovery);
         return new CommitFacts(
                 isRepeated ? stored.recovery() : lastRecovery,
                 stored.firstPartitionCount() > 0

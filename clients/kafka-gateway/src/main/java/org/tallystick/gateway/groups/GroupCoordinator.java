@@ -368,7 +368,14 @@ public final class GroupCoordinator {
         OffsetCommitResponseData answer = OffsetMessages.answerTo(request, offsets.objections);
         return offsets.bookmarks.isEmpty()
                 ? CompletableFuture.completedFuture(answer)
-                : offsetStore.commit(request.groupId(), offsets.bookmarks).thenApply(_ -> answer);
+                : offsetStore
+                        .commit(request.groupId(), offsets.bookmarks, request.generationIdOrMemberEpoch() >= 0)
+                        .whenComplete((_, error) -> {
+                            if (error != null && KafkaErrors.codeOf(error) == Errors.ILLEGAL_GENERATION.code()) {
+                                thread.execute(() -> groups.getOrDefault(request.groupId(), new ConsumerGroup()).endGeneration(now()));
+                            }
+                        })
+                        .thenApply(_ -> answer);
     }
 
     private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request) {

@@ -55,6 +55,14 @@ final class LastRecoveries {
         return its.isAnsweredInTime.thenApply(isConfirmed -> new Last(numberOf(its), isConfirmed));
     }
 
+    /** Where to go on from an offset of that recovery. It asks the members only if there has been a later one. */
+    CompletableFuture<Long> keptUpTo(TopicPartition asked, long offset, long recovery, int last) {
+        return recovery == CommitFacts.UNKNOWN_RECOVERY || last <= recovery
+                ? CompletableFuture.completedFuture(offset)
+                : app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+                        .thenCompose(partition -> app.client().keptUpTo(partition, offset, recovery));
+    }
+
     private synchronized boolean learn(OfGroup its, QueryResult<Integer> answer) {
         if (!answer.possiblyStale()) {
             its.number = answer.value();

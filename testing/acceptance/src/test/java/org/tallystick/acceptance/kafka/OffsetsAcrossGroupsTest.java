@@ -1,5 +1,9 @@
 package org.tallystick.acceptance.kafka;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.TreeSet;
+import org.tallystick.client.GroupSubscriber;
+import org.tallystick.client.model.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,6 +118,53 @@ class OffsetsAcrossGroupsTest {
             assertThat(List.of(resumed("billing", 0), resumed("billing", 1))).containsExactly(1L, 0L);
         } finally {
             down.forEach(LocalNode::start);
+        }
+    }
+
+    /** With this assignor, it keeps its partition and its offset when the gateway is replaced. */
+    @Test
+    void aMemberThatRunsThroughALossIsSentBackToTheRecordsThatItHasPassed() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        try (var consumer = rig.consumer("group.id=running", "auto.offset.reset=earliest",
+                "partition.assignment.strategy=org.apache.kafka.clients.consumer.CooperativeStickyAssignor")) {
+            consumer.subscribe(List.of(TOPIC));
+            GatewayRig.poll(consumer, 10);
+            consumer.commitSync();
+            BackupsOfGroupOne.restoreAndRecover(rig);
+            publish(12);
+            rig.killAndRestartGateway();
+
+            var offsets = new TreeSet<Long>();
+            for (int polls = 0; polls < 120 && offsets.size() < 12; polls++) {
+                consumer.poll(Duration.ofSeconds(1)).forEach(record -> offsets.add(record.offset()));
+            }
+            assertThat(offsets).hasSize(12).startsWith(5L);
+        }
+    }
+
+    @Test
+    void aGroupsSubscriberReadsOnWhileItsSaveWaitsForOtherNodes() {
+        createTopicIn(1);
+        assertThat(rig.client.briefRegister("any").group().join()).isOne();
+        List<LocalNode> down = rig.exchange.local().nodes().stream().filter(node -> node.group() == 0).toList();
+        try (GroupSubscriber share = rig.client.joinGroup("billing", TOPIC, Start.earliest());
+                var publisher = rig.client.newPublisher(PublisherOptions.DEFAULT)) {
+            publisher.send(OutgoingMessage.ofText(TOPIC, "early")).join();
+            Message early = share.poll(GatewayRig.PATIENCE).getFirst();
+            down.forEach(LocalNode::kill);
+            CompletableFuture<Void> save = share.save(List.of(early.positionAfter()));
+            try {
+                assertThat(share.poll(Duration.ofSeconds(12))).isEmpty();
+                publisher.send(OutgoingMessage.ofText(TOPIC, "late")).join();
+
+                assertThat(share.poll(Duration.ofSeconds(45))).map(Message::text).containsExactly("late");
+            } finally {
+                down.forEach(LocalNode::start);
+            }
+            assertThat(save).succeedsWithin(GatewayRig.PATIENCE);
         }
     }
 
