@@ -122,6 +122,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-505](bug-lib-505.md) | LIB-505: in an added partition, a replaced reader undid its successor's save |
 | [bug-hist-204](bug-hist-204.md) | HIST-204: a group's subscribers stopped while the nodes of their positions were down |
 | [bug-lib-202](bug-lib-202.md) | LIB-202: a group of sixteen evicted healthy subscribers |
+| [bug-stress-205](bug-stress-205.md) | STRESS-205: one `tally subscribe --group` saved fast enough to fill its member's registers |
 | [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
 
 ## Progress and leaders

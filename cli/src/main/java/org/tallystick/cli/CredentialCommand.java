@@ -174,9 +174,14 @@ final class CredentialCommand {
                                     "Only the credential with this key, from `list`. The name then stays usable with other keys, and keeps its access. Default: the name, with any key.")
                     @Nullable
                     String key,
-            // Turn it on after a routine change of keys, so that no group stops. It is off by default, because a thief can
+            // Turn it on after a routine change of keys, so that no group stops. It is off by default, because a thief
+            // can
             // have moved a position past unread messages. See journal/bugs/bug-kc-19.md.
-            @Option(names = "--replaced", description = "The key has not leaked, so groups go on from the positions that it saved. Default: they stop there.") boolean isReplaced,
+            @Option(
+                            names = "--replaced",
+                            description =
+                                    "The key has not leaked, so groups go on from the positions that it saved. Default: they stop there.")
+                    boolean isReplaced,
             @Mixin ProposalOptions proposal) {
         if (isReplaced && key == null) {
             throw new CommandException("Nothing was revoked. With --replaced, name the old key with --key.");

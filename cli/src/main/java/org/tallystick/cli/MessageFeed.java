@@ -1,9 +1,12 @@
 package org.tallystick.cli;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.SavedPositions;
@@ -24,10 +27,39 @@ sealed interface MessageFeed extends AutoCloseable {
     @Override
     void close();
 
-    /** @param saved null without a group */
-    record Whole(Subscriber subscriber, @Nullable SavedPositions saved) implements MessageFeed {
+    /** Each save is kept for 30 days, so it makes one a second at most. It saves the rest when it ends, on Ctrl-C too. */
+    final class Whole implements MessageFeed {
+        private static final Duration BETWEEN_SAVES = Duration.ofSeconds(1);
+        private static final long SECONDS_AFTER_A_SIGNAL = 10;
+
+        private final Subscriber subscriber;
+        private final @Nullable SavedPositions saved;
+        private final Map<TopicPartition, Position> unsaved = new HashMap<>();
+        private CompletableFuture<Void> lastSave = CompletableFuture.completedFuture(null);
+        private long saveAtNanos = System.nanoTime();
+
+        /** @param saved null without a group */
+        Whole(Subscriber subscriber, @Nullable SavedPositions saved) {
+            this.subscriber = subscriber;
+            this.saved = saved;
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(() -> beginSave()
+                            .exceptionally(_ -> null)
+                            .completeOnTimeout(null, SECONDS_AFTER_A_SIGNAL, TimeUnit.SECONDS)
+                            .join()));
+        }
+
         @Override
         public List<Message> poll(Duration wait) {
+            if (hasUnsaved()) {
+                Duration untilDue = Duration.ofNanos(saveAtNanos - System.nanoTime());
+                List<Message> messages = untilDue.isPositive() ? subscriber.poll(untilDue) : List.of();
+                if (!messages.isEmpty()) {
+                    return messages;
+                }
+                beginSave().join();
+                saveAtNanos = System.nanoTime() + BETWEEN_SAVES.toNanos();
+            }
             return subscriber.poll(wait);
         }
 
@@ -37,18 +69,30 @@ sealed interface MessageFeed extends AutoCloseable {
         }
 
         @Override
-        public void save(List<Position> printed) {
+        public synchronized void save(List<Position> printed) {
             if (saved != null) {
-                saved.save(printed).join();
+                printed.forEach(at -> unsaved.put(at.topicPartition(), at));
             }
+        }
+
+        private synchronized boolean hasUnsaved() {
+            return !unsaved.isEmpty();
+        }
+
+        private synchronized CompletableFuture<Void> beginSave() {
+            if (saved != null && hasUnsaved()) {
+                lastSave = saved.save(unsaved.values());
+                unsaved.clear();
+            }
+            return lastSave;
         }
 
         @Override
         public void close() {
-            if (saved != null) {
-                saved.close();
+            try (subscriber;
+                    saved) {
+                beginSave().join();
             }
-            subscriber.close();
         }
     }
 

@@ -81,7 +81,7 @@ final class SubscribeCommand implements Callable<Integer> {
 
     private @Nullable Gap firstMissed;
     private volatile @Nullable PositionWarning doubt;
-private long unreadable;
+    private long unreadable;
 
     @Option(names = "--max", paramLabel = "N", description = "Exit after this many messages.")
     private long max = Long.MAX_VALUE;

@@ -42,9 +42,10 @@ final class FormerKeys {
         long name = RowKey.nameOf(client.app().member(), client.app().name());
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
-                : client.governance().readProven(catalog -> revokedAmong(keys, client.app(), catalog).stream()
-                        .filter(key -> !catalog.publisherRules().isRevokedAsReplaced(name, key))
-                        .collect(Collectors.toSet()));
+                : client.governance()
+                        .readProven(catalog -> revokedAmong(keys, client.app(), catalog).stream()
+                                .filter(key -> !catalog.publisherRules().isRevokedAsReplaced(name, key))
+                                .collect(Collectors.toSet()));
     }
 
     private static Set<Long> revokedAmong(Set<Long> keys, AppId app, Catalog catalog) {

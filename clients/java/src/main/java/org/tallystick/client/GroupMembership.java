@@ -58,9 +58,9 @@ final class GroupMembership {
             Failure.FENCED);
 
     /** A save that is under way. The beats go on meanwhile. */
-private record Write(PartitionLeases.Save save, CompletableFuture<Void> written) {}
+    private record Write(PartitionLeases.Save save, CompletableFuture<Void> written) {}
 
-final PartitionLeases leases = new PartitionLeases();
+    final PartitionLeases leases = new PartitionLeases();
     final CompletableFuture<Void> started = new CompletableFuture<>();
 
     private final long id = RANDOM.nextLong();
@@ -91,11 +91,15 @@ final PartitionLeases leases = new PartitionLeases();
     private long beatAtNanos = System.nanoTime();
     private long saveAtNanos = System.nanoTime();
     private @Nullable Write writing;
-private long beats;
+    private long beats;
     private int others;
 
     private GroupMembership(
-            TallyClient client, String group, String topic, Start otherwise, @Nullable Consumer<PositionWarning> onWarning) {
+            TallyClient client,
+            String group,
+            String topic,
+            Start otherwise,
+            @Nullable Consumer<PositionWarning> onWarning) {
         this.client = client;
         this.group = group;
         this.topic = topic;
@@ -108,7 +112,11 @@ private long beats;
     }
 
     static GroupMembership begin(
-            TallyClient client, String group, String topic, Start otherwise, @Nullable Consumer<PositionWarning> onWarning) {
+            TallyClient client,
+            String group,
+            String topic,
+            Start otherwise,
+            @Nullable Consumer<PositionWarning> onWarning) {
         var membership = new GroupMembership(client, group, topic, otherwise, onWarning);
         membership.thread.start();
         client.whenClosed(membership.stop);
@@ -267,7 +275,7 @@ private long beats;
         long beganAtMillis = System.currentTimeMillis();
         register.replace(version, after.encode()).get();
         leases.renew(beganAtNanos, beganAtMillis, after.shareOf(id));
-        
+
         takeUp(
                 found,
                 after.partitionsOf(id).stream()
@@ -300,7 +308,7 @@ private long beats;
         List<GroupAssignment.Entry> theirs =
                 found.without(entry -> entry.subscriber() == id).entries();
         others = theirs.size();
-firstSeenAtNanos.keySet().retainAll(theirs);
+        firstSeenAtNanos.keySet().retainAll(theirs);
         var silent = new HashSet<GroupAssignment.Entry>();
         for (GroupAssignment.Entry entry : theirs) {
             long silenceNanos = nowNanos - firstSeenAtNanos.computeIfAbsent(entry, any -> nowNanos);

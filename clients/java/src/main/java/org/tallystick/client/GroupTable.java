@@ -160,10 +160,10 @@ public final class GroupTable {
     }
 
     public CommitFacts factsOf(String group, TopicPartition partition) {
-return CommitFacts.in(row(group).formerKeysOf(partition));
-}
+        return CommitFacts.in(row(group).formerKeysOf(partition));
+    }
 
-Row row(String group) {
+    Row row(String group) {
         return rows.getOrDefault(group, Row.NONE);
     }
 

@@ -165,11 +165,11 @@ final class PartitionLeases {
 
     void onSaved(Save written) {
         synchronized (this) {
-if (written.equals(saving)) {
-saving = null;
-}
-}
-written.done.completeAsync(() -> null);
+            if (written.equals(saving)) {
+                saving = null;
+            }
+        }
+        written.done.completeAsync(() -> null);
     }
 
     /** Fails all that waits to be saved. */

@@ -148,12 +148,13 @@ public final class PositionStore implements AutoCloseable {
                         found.baseMillis()))
                 .exceptionallyCompose(error -> causeOf(error) instanceof MalformedException
                                 || causeOf(error) instanceof IllegalArgumentException
-                        ? FormerKeys.revokedAmong(Set.copyOf(keys), client.app(), client).thenApply(revoked -> {
-                            if (revoked.isEmpty()) {
-                                throw unreadable(causeOf(error));
-                            }
-                            return lost();
-                        })
+                        ? FormerKeys.revokedAmong(Set.copyOf(keys), client.app(), client)
+                                .thenApply(revoked -> {
+                                    if (revoked.isEmpty()) {
+                                        throw unreadable(causeOf(error));
+                                    }
+                                    return lost();
+                                })
                         : CompletableFuture.failedFuture(error));
     }
 

@@ -33,10 +33,10 @@ final class SaveFence {
     }
 
     boolean hasResumed() {
-return !resumed.isEmpty();
-}
+        return !resumed.isEmpty();
+    }
 
-/** One of these partitions in which somebody else has moved the position. */
+    /** One of these partitions in which somebody else has moved the position. */
     Optional<TopicPartition> movedAmong(Collection<TopicPartition> partitions, GroupPositions stored) {
         return partitions.stream()
                 .filter(partition -> isMoved(partition, stored))

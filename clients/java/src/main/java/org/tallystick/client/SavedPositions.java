@@ -74,7 +74,11 @@ public final class SavedPositions implements AutoCloseable {
     private int closings;
 
     /** @param sharing null for a lone reader */
-    SavedPositions(TallyClient client, String group, @Nullable Consumer<PositionWarning> onWarning, @Nullable Sharing sharing) {
+    SavedPositions(
+            TallyClient client,
+            String group,
+            @Nullable Consumer<PositionWarning> onWarning,
+            @Nullable Sharing sharing) {
         this.client = client;
         this.group = group;
         this.startFinder = new StartFinder(client, onWarning);
@@ -168,7 +172,8 @@ public final class SavedPositions implements AutoCloseable {
             TopicLayout topic, List<TopicPartition> partitions, Start otherwise, Runnable requireOpen) {
         return read().thenCompose(found -> startFinder.prepare(found, topic, partitions, otherwise))
                 .thenCompose(starts -> inTurn(() -> writeStarts(topic, partitions, starts, requireOpen)))
-                .thenCompose(stored -> startFinder.report(stored, partitions, otherwise).thenApply(told -> stored));
+                .thenCompose(stored ->
+                        startFinder.report(stored, partitions, otherwise).thenApply(told -> stored));
     }
 
     private CompletableFuture<GroupPositions> writeStarts(

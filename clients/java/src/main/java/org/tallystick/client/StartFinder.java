@@ -23,7 +23,7 @@ import org.tallystick.ledger.governance.TopicLayout;
 
 /** What a native reader asks the members, and tells its application, before it goes on from a group's positions. It writes nothing. */
 final class StartFinder {
-private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
+    private static final System.Logger LOG = System.getLogger(SavedPositions.class.getName());
 
     private record Doubt(
             Reason reason,
@@ -35,7 +35,7 @@ private static final System.Logger LOG = System.getLogger(SavedPositions.class.g
     private final Set<Doubt> reported = ConcurrentHashMap.newKeySet();
 
     /** @param onWarning null if the application does not listen */
-StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
+    StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
         this.client = client;
         this.onWarning = onWarning;
     }
@@ -65,8 +65,7 @@ StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
     }
 
     private static void requireNoSkip(PositionWarning warning, Start otherwise) {
-        if (!warning.partitions().isEmpty()
-                && isAtTheEnd(otherwise)) {
+        if (!warning.partitions().isEmpty() && isAtTheEnd(otherwise)) {
             throw new ClientException(
                     Failure.POSITION_EXPIRED,
                     warning + " So nothing was read. Start at the earliest"
@@ -86,7 +85,12 @@ StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
                 .filter(doubt -> !reported.contains(doubt))
                 .toList();
         if (!news.isEmpty()) {
-            tell(new PositionWarning(warning.reason(), news.stream().map(Doubt::partition).toList()), positions, otherwise);
+            tell(
+                    new PositionWarning(
+                            warning.reason(),
+                            news.stream().map(Doubt::partition).toList()),
+                    positions,
+                    otherwise);
             reported.addAll(news);
         }
     }
@@ -98,7 +102,8 @@ StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
         } else if (warning.reason() == Reason.REVOKED_KEY && maySkip(warning.partitions(), positions, otherwise)) {
             throw new ClientException(
                     Failure.POSITION_EXPIRED,
-                    warning + " Nothing was read. To go on, save the right position, or pass a listener for such warnings.");
+                    warning
+                            + " Nothing was read. To go on, save the right position, or pass a listener for such warnings.");
         } else {
             LOG.log(System.Logger.Level.WARNING, warning.toString());
         }
@@ -108,7 +113,9 @@ StartFinder(TallyClient client, @Nullable Consumer<PositionWarning> onWarning) {
         boolean mayBeCleared = positions.hasRecentLoss(Reason.REVOKED_KEY, System.currentTimeMillis());
         return doubted.stream().anyMatch(partition -> {
             Bookmark bookmark = positions.in(partition);
-            return bookmark == null ? mayBeCleared && isAtTheEnd(otherwise) : bookmark.nextOffset() > 0 || bookmark.fromTimeMillis() > 0;
+            return bookmark == null
+                    ? mayBeCleared && isAtTheEnd(otherwise)
+                    : bookmark.nextOffset() > 0 || bookmark.fromTimeMillis() > 0;
         });
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.audit.Auditor;
 import org.tallystick.client.engine.LogQueries;
 import org.tallystick.client.model.ClientException;
@@ -296,7 +296,8 @@ public final class TallyClient implements AutoCloseable {
         return join(group, topic, otherwise, onWarning);
     }
 
-    private GroupSubscriber join(String group, String topic, Start otherwise, @Nullable Consumer<PositionWarning> onWarning) {
+    private GroupSubscriber join(
+            String group, String topic, Start otherwise, @Nullable Consumer<PositionWarning> onWarning) {
         if (otherwise instanceof Position) {
             throw new IllegalArgumentException("A position belongs to one partition, so a group cannot start there");
         }

@@ -1,5 +1,7 @@
 package org.tallystick.gatewaysim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.SimulatedClients;
 import org.tallystick.client.model.Start;
 import org.tallystick.faults.lies.Dice;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.SimulatedExchange;
 import org.tallystick.simulator.world.World;
@@ -55,7 +58,7 @@ public final class ReaderSimulation {
         SimulatedExchange exchange = simulation.exchange;
         var topic = new CompletableFuture<Topic>();
         exchange.startAll();
-        exchange.createTopic(GatewaySimulation.TOPIC, partitionCount, 0, topic::complete);
+        exchange.createTopic(new CreateTopic(GatewaySimulation.TOPIC, partitionCount), 0, topic::complete);
         exchange.runUntil(topic::isDone);
         simulation.addresses.forEach(simulation::startGateway);
         // The group begins while the topic is empty, so it must get every message, although each reader would start at
@@ -131,7 +134,9 @@ public final class ReaderSimulation {
                 3,
                 KafkaLinks.TIMEOUT_MICROS,
                 answer -> {
-                    if (answer.results().getFirst().errorCode() == Errors.NONE.code()) {
+                    Errors outcome = Errors.forCode(answer.results().getFirst().errorCode());
+                    assertThat(outcome).as("a growth").isNotEqualTo(Errors.POLICY_VIOLATION);
+                    if (outcome == Errors.NONE || outcome == Errors.INVALID_PARTITIONS) {
                         partitionCount = Math.max(partitionCount, count);
                     }
                 },

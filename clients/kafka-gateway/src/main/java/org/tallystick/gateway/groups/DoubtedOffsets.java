@@ -76,9 +76,11 @@ final class DoubtedOffsets {
         if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
             return CompletableFuture.completedFuture(null);
         }
-        return unlessUnreadable(recoveries.of(asked).thenCompose(last -> recoveries
-                .keptUpTo(asked, stored.nextOffset(), recovery, last.number())
-                .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
+        return unlessUnreadable(recoveries
+                .of(asked)
+                .thenCompose(last -> recoveries
+                        .keptUpTo(asked, stored.nextOffset(), recovery, last.number())
+                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
     }
 
     private void setBack(TopicPartition asked, long committed, long kept, int recovery) {
@@ -91,16 +93,17 @@ final class DoubtedOffsets {
                     asked,
                     kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
-            }
-if (recovery > 0) {
-given.onChecked(group, asked, recovery);
-}
+        }
+        if (recovery > 0) {
+            given.onChecked(group, asked, recovery);
+        }
     }
 
     /** An expired offset would send the consumer to the end, past a backlog that waits beyond the group's true offset. */
     private CompletableFuture<Void> startIfLongOutdated(TopicPartition asked) {
         Bookmark lowest = saved.byPartition().get(asked);
-        if (lowest == null || !(positions.isLowestOfSeveral(asked) || (lowest.fromTimeMillis() > 0 && lowest.nextOffset() == 0))) {
+        if (lowest == null
+                || !(positions.isLowestOfSeveral(asked) || (lowest.fromTimeMillis() > 0 && lowest.nextOffset() == 0))) {
             return CompletableFuture.completedFuture(null);
         }
         return unlessUnreadable(startOf(asked).thenAccept(start -> {

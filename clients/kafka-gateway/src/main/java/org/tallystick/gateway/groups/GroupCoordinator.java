@@ -372,7 +372,8 @@ public final class GroupCoordinator {
                         .commit(request.groupId(), offsets.bookmarks, request.generationIdOrMemberEpoch() >= 0)
                         .whenComplete((_, error) -> {
                             if (error != null && KafkaErrors.codeOf(error) == Errors.ILLEGAL_GENERATION.code()) {
-                                thread.execute(() -> groups.getOrDefault(request.groupId(), new ConsumerGroup()).endGeneration(now()));
+                                thread.execute(() -> groups.getOrDefault(request.groupId(), new ConsumerGroup())
+                                        .endGeneration(now()));
                             }
                         })
                         .thenApply(_ -> answer);

@@ -1,6 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import org.apache.kafka.common.protocol.Errors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.CommitFacts;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
@@ -105,34 +105,42 @@ final class OffsetStore {
      *
      * @param isByAMember false for a reset, and for a consumer that assigns itself partitions
      */
-    CompletableFuture<Void> commit(String group, Map<TopicPartition, Optional<Bookmark>> bookmarks, boolean isByAMember) {
+    CompletableFuture<Void> commit(
+            String group, Map<TopicPartition, Optional<Bookmark>> bookmarks, boolean isByAMember) {
         var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         CompletableFuture<GroupTable> table = tableOf(group).read();
         return change(
                 group,
-                Futures.forEach(bookmarks.keySet(), partition -> recoveries.of(partition).thenCompose(last -> {
-                            lastRecoveries.put(partition, last.number());
-                            return isByAMember
-                                    ? table.thenCompose(stored -> requireNotLost(group, partition, stored, last.number()))
-                                    : CompletableFuture.<Void>completedFuture(null);
-                        }))
+                Futures.forEach(
+                                bookmarks.keySet(),
+                                partition -> recoveries.of(partition).thenCompose(last -> {
+                                    lastRecoveries.put(partition, last.number());
+                                    return isByAMember
+                                            ? table.thenCompose(
+                                                    stored -> requireNotLost(group, partition, stored, last.number()))
+                                            : CompletableFuture.<Void>completedFuture(null);
+                                }))
                         .thenApply(_ -> lastRecoveries),
                 before -> deleted.alsoClearing(bookmarks, before));
     }
 
     /** A member that has run through a loss goes on from an offset that it has in memory, past the new records below that. */
-    private CompletableFuture<Void> requireNotLost(String group, TopicPartition partition, GroupTable table, int lastRecovery) {
+    private CompletableFuture<Void> requireNotLost(
+            String group, TopicPartition partition, GroupTable table, int lastRecovery) {
         Bookmark stored = table.get(group).byPartition().get(partition);
         int recovery = table.factsOf(group, partition).recovery();
         if (stored == null || recovery >= lastRecovery || given.readsLogOf(group, partition, lastRecovery)) {
             return CompletableFuture.completedFuture(null);
         }
-        return recoveries.keptUpTo(partition, stored.nextOffset(), recovery, lastRecovery).thenAccept(kept -> {
-            if (kept < stored.nextOffset()) {
-                throw Errors.ILLEGAL_GENERATION.exception("A recovery has lost records that the group had read.");
-            }
-            given.onChecked(group, partition, lastRecovery);
-        });
+        return recoveries
+                .keptUpTo(partition, stored.nextOffset(), recovery, lastRecovery)
+                .thenAccept(kept -> {
+                    if (kept < stored.nextOffset()) {
+                        throw Errors.ILLEGAL_GENERATION.exception(
+                                "A recovery has lost records that the group had read.");
+                    }
+                    given.onChecked(group, partition, lastRecovery);
+                });
     }
 
     /** Clears all its offsets, and tells whether it had any. */

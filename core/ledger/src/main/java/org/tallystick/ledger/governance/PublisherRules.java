@@ -62,7 +62,7 @@ public final class PublisherRules {
         long lastHeight;
         long wholeNameAt = NEVER;
         final Map<Long, Long> bySigner = new HashMap<>();
-final Map<Long, Boolean> isReplacedBySigner = new HashMap<>();
+        final Map<Long, Boolean> isReplacedBySigner = new HashMap<>();
 
         /** Runs of retired instances that do not overlap, by their first. */
         final NavigableMap<Long, Run> retired = new TreeMap<>();
@@ -231,7 +231,7 @@ final Map<Long, Boolean> isReplacedBySigner = new HashMap<>();
             endings.wholeNameAt = Math.min(endings.wholeNameAt, height);
         } else {
             endings.bySigner.putIfAbsent(RowKey.signerOf(revoke.key()), height);
-endings.isReplacedBySigner.put(RowKey.signerOf(revoke.key()), revoke.isReplaced());
+            endings.isReplacedBySigner.put(RowKey.signerOf(revoke.key()), revoke.isReplaced());
         }
     }
 

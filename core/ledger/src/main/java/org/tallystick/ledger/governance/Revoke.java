@@ -1,6 +1,5 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.log.FormatLevel;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.Names;
 
 /**
@@ -51,13 +51,17 @@ public record Revoke(String member, String app, @Nullable VerifyingKey key, bool
                 Stream.of(member),
                 () -> ChangeEffect.of(
                         member,
-                        List.of(new Difference(subject(), isValid ? "valid" : "revoked", isReplaced ? "revoked as replaced" : "revoked")),
+                        List.of(new Difference(
+                                subject(),
+                                isValid ? "valid" : "revoked",
+                                isReplaced ? "revoked as replaced" : "revoked")),
                         () -> catalog.revoke(this)));
     }
 
     static Revoke read(ByteReader in) {
         boolean isReplaced = in.u8() == TYPE_IF_REPLACED;
-        return new Revoke(in.string(Names.MAX_LENGTH), in.string(Names.MAX_LENGTH), in.optional(VerifyingKey::read), isReplaced);
+        return new Revoke(
+                in.string(Names.MAX_LENGTH), in.string(Names.MAX_LENGTH), in.optional(VerifyingKey::read), isReplaced);
     }
 
     @Override

@@ -106,7 +106,8 @@ class LastingPositionsTest {
         var change = new Revoke(
                 exchange.roster().memberName(app.member()),
                 app.name(),
-                app.keys().signing(), isReplaced);
+                app.keys().signing(),
+                isReplaced);
         through.governance()
                 .propose(exchange.folder().authority(app.member()), "leaked", change)
                 .join();
@@ -247,7 +248,9 @@ class LastingPositionsTest {
         publish(fresh, "deaf", "second");
         old.savedPositions("billing").save(at("deaf", 1)).join();
         Subscriber subscriber = fresh.newSubscriber();
-        Runnable resume = () -> fresh.savedPositions("billing").resume(subscriber, topic, Start.earliest()).join();
+        Runnable resume = () -> fresh.savedPositions("billing")
+                .resume(subscriber, topic, Start.earliest())
+                .join();
 
         revoke(old, fresh, true);
         resume.run();

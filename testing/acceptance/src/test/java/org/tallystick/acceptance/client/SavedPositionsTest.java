@@ -348,8 +348,13 @@ class SavedPositionsTest {
         try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
             SavedPositions earlier = client.savedPositions("rolling");
             SavedPositions later = client.savedPositions("rolling");
-            earlier.resume(client.newSubscriber(), topicWith(0, "rolling", client), Start.earliest()).join();
-            later.resume(client.newSubscriber(), client.growTopic("rolling", 2).join().topic(), Start.earliest()).join();
+            earlier.resume(client.newSubscriber(), topicWith(0, "rolling", client), Start.earliest())
+                    .join();
+            later.resume(
+                            client.newSubscriber(),
+                            client.growTopic("rolling", 2).join().topic(),
+                            Start.earliest())
+                    .join();
 
             assertThat(List.of(first, first, added)).noneMatch(partition -> succeeds(save(earlier, partition, 100)));
             assertThat(succeeds(save(later, first, 500))).isTrue();

@@ -1,9 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeSet;
-import org.tallystick.client.GroupSubscriber;
-import org.tallystick.client.model.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
@@ -22,8 +20,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
@@ -128,7 +128,9 @@ class OffsetsAcrossGroupsTest {
         publish(5);
         BackupsOfGroupOne.backUp(rig);
         publish(5);
-        try (var consumer = rig.consumer("group.id=running", "auto.offset.reset=earliest",
+        try (var consumer = rig.consumer(
+                "group.id=running",
+                "auto.offset.reset=earliest",
                 "partition.assignment.strategy=org.apache.kafka.clients.consumer.CooperativeStickyAssignor")) {
             consumer.subscribe(List.of(TOPIC));
             GatewayRig.poll(consumer, 10);
@@ -149,7 +151,9 @@ class OffsetsAcrossGroupsTest {
     void aGroupsSubscriberReadsOnWhileItsSaveWaitsForOtherNodes() {
         createTopicIn(1);
         assertThat(rig.client.briefRegister("any").group().join()).isOne();
-        List<LocalNode> down = rig.exchange.local().nodes().stream().filter(node -> node.group() == 0).toList();
+        List<LocalNode> down = rig.exchange.local().nodes().stream()
+                .filter(node -> node.group() == 0)
+                .toList();
         try (GroupSubscriber share = rig.client.joinGroup("billing", TOPIC, Start.earliest());
                 var publisher = rig.client.newPublisher(PublisherOptions.DEFAULT)) {
             publisher.send(OutgoingMessage.ofText(TOPIC, "early")).join();
@@ -160,7 +164,9 @@ class OffsetsAcrossGroupsTest {
                 assertThat(share.poll(Duration.ofSeconds(12))).isEmpty();
                 publisher.send(OutgoingMessage.ofText(TOPIC, "late")).join();
 
-                assertThat(share.poll(Duration.ofSeconds(45))).map(Message::text).containsExactly("late");
+                assertThat(share.poll(Duration.ofSeconds(45)))
+                        .map(Message::text)
+                        .containsExactly("late");
             } finally {
                 down.forEach(LocalNode::start);
             }

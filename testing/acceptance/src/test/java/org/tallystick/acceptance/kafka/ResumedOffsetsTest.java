@@ -1,8 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.tallystick.client.model.Start;
-import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.governance.Revoke;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.EOFException;
@@ -35,6 +32,7 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
@@ -45,8 +43,10 @@ import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.LocalExchange;
 
@@ -241,9 +241,18 @@ class ResumedOffsetsTest {
         client.createTopic("unread", 1).join();
         publish(2);
         ClientProfile old = newKeys();
-        runtime.connect(old, ClientOptions.DEFAULT).savedPositions(GROUP).save(Map.of(ORDERS, new Bookmark(1, null, ""))).join();
-        var replaced = new Revoke(exchange.roster().memberName(0), "desk", old.credential().app().keys().signing(), true);
-        client.governance().propose(exchange.folder().authority(0), "new keys", replaced).join();
+        runtime.connect(old, ClientOptions.DEFAULT)
+                .savedPositions(GROUP)
+                .save(Map.of(ORDERS, new Bookmark(1, null, "")))
+                .join();
+        var replaced = new Revoke(
+                exchange.roster().memberName(0),
+                "desk",
+                old.credential().app().keys().signing(),
+                true);
+        client.governance()
+                .propose(exchange.folder().authority(0), "new keys", replaced)
+                .join();
 
         try (var _ = gatewayOf(profile)) {
             assertThat(resumedOffset(ORDERS)).isOne();
@@ -253,10 +262,15 @@ class ResumedOffsetsTest {
 
     @Test
     void aGroupThatBeganAtATimeWhichHasExpiredGetsAllThatIsKept() throws IOException {
-        Topic topic = client.createTopic(ORDERS.topic(), 1, new Retention(1000, Retention.UNLIMITED)).join().topic();
+        Topic topic = client.createTopic(ORDERS.topic(), 1, new Retention(1000, Retention.UNLIMITED))
+                .join()
+                .topic();
         publish(3);
-        GatewayRig.until("all had expired", () -> client.span(ORDERS).join().start().nextOffset() == 3);
-        client.savedPositions(GROUP).resume(client.newSubscriber(), topic, Start.time(1)).join();
+        GatewayRig.until(
+                "all had expired", () -> client.span(ORDERS).join().start().nextOffset() == 3);
+        client.savedPositions(GROUP)
+                .resume(client.newSubscriber(), topic, Start.time(1))
+                .join();
 
         try (var _ = gatewayOf(profile)) {
             assertThat(resumedOffset(ORDERS)).isEqualTo(3);
