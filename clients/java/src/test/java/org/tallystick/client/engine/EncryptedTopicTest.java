@@ -35,6 +35,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.KeyWrapping;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.config.SecretTopics;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Catalog;
@@ -111,6 +112,15 @@ class EncryptedTopicTest {
         assertThat(read(2, 2).texts()).containsExactly("first");
         exchange.runUntil(() -> running.messages.size() == 2);
         assertThat(running.errors).isEmpty();
+    }
+
+    @Test
+    @KnownBug("KC-9")
+    void anAppThatIsNoLongerListedOpensNoLaterMessage() {
+        setReaders(AppSet.of("member-0", "member-1/treasury"));
+        send("later");
+
+        assertThat(read(1, 1).texts()).isEmpty();
     }
 
     @Test

@@ -22,6 +22,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
@@ -72,6 +73,36 @@ class RestartTest {
                         .failure())
                 .isEqualTo(Failure.FENCED);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
+    }
+
+    @Test
+    @KnownBug("LIB-206")
+    void anEarlierProcessThatHasYetToPublishDoesNotFenceItsSuccessor() {
+        PublisherEngine after = second.publisher();
+        exchange.await(after.send(text("a")));
+        before.send(text("zombie"));
+        exchange.runFor(5_000);
+
+        var next = after.send(text("b"));
+        exchange.runFor(5_000);
+
+        assertThat(next).isCompleted();
+    }
+
+    @Test
+    @KnownBug("KC-21")
+    void anEarlierProcessThatNeverPausesDoesNotKeepItsSuccessorWaiting() {
+        exchange.nodes.stream().skip(1).forEach(node -> node.distanceMillis = 50);
+        exchange.await(before.send(text("a")));
+        App far = exchange.secondProcessOf(first, ClientOptions.DEFAULT.withOnlyMember(1));
+
+        var taken = far.publisher().send(text("b"));
+        for (int millis = 0; millis < 10_000; millis += 10) {
+            before.send(text("tick"));
+            exchange.runFor(10);
+        }
+
+        assertThat(taken).isCompleted();
     }
 
     @ParameterizedTest
