@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicList;
@@ -106,7 +107,13 @@ final class AuditCommand implements Callable<Integer> {
             AppId app = auditor.credential().app();
             List<Topic> wanted = findTopics(client);
             String member = client.roster().memberName(app.member());
-            var logs = new ArrayList<>(topics.isEmpty() ? List.of(AuditedLog.GOVERNANCE) : List.<AuditedLog>of());
+            var logs = new ArrayList<AuditedLog>();
+            if (topics.isEmpty()) {
+                IntStream.range(0, client.roster().groups().size())
+                        .mapToObj(AuditedLog::governanceIn)
+                        .forEach(logs::add);
+            }
+            var closedSince = new ClosedTopics(client, wanted, member, app.name());
             var closed = new ArrayList<Topic>();
             for (Topic topic : wanted) {
                 if (topic.access().readers().includes(member, app.name())) {
@@ -120,7 +127,7 @@ final class AuditCommand implements Callable<Integer> {
                 }
             }
             try (var _ = new ProgressBar("Auditing", report::fractionDone)) {
-                client.auditor().compare(logs, report);
+                client.auditor().compare(logs, closedSince::includes, report);
             }
             Roster roster = client.roster();
             int exitCode = conclude(
@@ -130,13 +137,14 @@ final class AuditCommand implements Callable<Integer> {
                 System.out.println("NOT AUDITED  " + topic.name() + ", which " + member + "/" + app.name()
                         + " may not read. Its readers are " + topic.access().readers() + ".");
             }
+            closedSince.reasons().forEach(reason -> System.out.println("NOT AUDITED  " + reason + "."));
             for (ProvenOffence found : report.summary().cases()) {
                 Path file = evidenceFolder.resolve(found.fileName());
                 AtomicFile.write(file, found.toFile(roster), AtomicFile.FOR_ALL);
                 System.out.println("EVIDENCE  " + file + ": " + found.charge() + ". It was handed to "
                         + SafeText.count(client.report(found).join(), "member") + ".");
             }
-            return exitCode;
+            return topics.isEmpty() || closedSince.reasons().isEmpty() ? exitCode : 1;
         }
     }
 

@@ -12,12 +12,14 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -66,6 +69,8 @@ public final class Auditor {
     /** By log and member, the height of a head that the recovery is said to have given up. */
     private final Map<AuditedLog, Map<Integer, Long>> lostHeights = new ConcurrentHashMap<>();
 
+    private volatile Predicate<AuditedLog> isClosed = log -> false;
+
     public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries) {
         this(rosters, memberQueries, System::nanoTime);
     }
@@ -89,10 +94,23 @@ public final class Auditor {
 
     /** Checks that every member holds the same logs, as far as any of them could prove when the audit began. */
     public void compare(List<AuditedLog> logs, AuditReport report) throws InterruptedException {
+        compare(logs, log -> false, report);
+    }
+
+    /** @param isClosed is asked, on any thread, when a member refuses a log. It says whether the governance log has meanwhile closed that to the app */
+    public void compare(List<AuditedLog> logs, Predicate<AuditedLog> isClosed, AuditReport report)
+            throws InterruptedException {
+        this.isClosed = isClosed;
         var ends = new ConcurrentHashMap<AuditedLog, Long>();
-        forEach(logs, log -> ends.put(log, provenHeight(log, report)));
+        Task findEnd = log -> ends.put(log, provenHeight(log, report));
+        // Only a log's certifiers can prove the recovery by which its other copies are judged.
+        forEach(logs.stream().filter(log -> log.group() == log.certifier()).toList(), findEnd);
+        forEach(logs.stream().filter(log -> log.group() != log.certifier()).toList(), findEnd);
         ends.values().forEach(report::expect);
-        forEach(logs, log -> new CopyComparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
+        var ofGovernance = new ConcurrentSkipListMap<Long, CopyComparison.Sighting>();
+        forEach(
+                logs,
+                log -> new CopyComparison(this, log, ofGovernance, report).run(Objects.requireNonNull(ends.get(log))));
         silent.forEach((node, why) -> report.onProblem(nameOf(node.member()) + " in group " + node.group()
                 + " could not be audited to the end: " + why + "."));
     }
@@ -149,7 +167,7 @@ public final class Auditor {
         var named = new ArrayList<Integer>();
         var heads = new TreeMap<Integer, CertifiedHeader>();
 
-        String refusal = "no answer";
+        QueryError refusal = null;
         for (int member : membersFor(log)) {
             try {
                 ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
@@ -157,23 +175,27 @@ public final class Auditor {
                     if (head.proof() != null) {
                         heads.put(member, verified(log, head.proof()));
                     }
-                    learnRecovery(log, member, head.recovery());
+                    int recovery = log.group() == log.certifier() ? head.recovery() : 0;
+                    learnRecovery(log, member, recovery);
                     if (!head.possiblyStale()) {
-                        named.add(head.recovery());
+                        named.add(recovery);
                     }
                 } else if (answer instanceof ToClient.Failed failed) {
-                    refusal = failed.problem().toString();
+                    refusal = failed.problem();
                 }
             } catch (MemberCopy.Flaw flaw) {
                 onFlaw(log, member, flaw, report);
             }
+        }
+        if (refusal != null && isClosed.test(log)) {
+            return 0;
         }
         int answers = named.size();
         int proven = recoveryOf(log).number();
         long height = highestKept(log, heads, report);
         if (answers < group.quorum()) {
             report.onUnconfirmed("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
-                    + refusal + "), so it may go on beyond height " + height + ".");
+                    + Objects.toString(refusal, "no answer") + "), so it may go on beyond height " + height + ".");
         } else if (named.stream().filter(number -> number <= proven).count() < group.quorum()) {
             report.onUnconfirmed(
                     "In " + log.name() + ", the members do not agree on the last recovery, so batches that it"
@@ -196,7 +218,7 @@ public final class Auditor {
     }
 
     private RecoveryBases recoveryOf(AuditedLog log) {
-        return recoveryByGroup.getOrDefault(log.group(), RecoveryBases.NONE);
+        return recoveryByGroup.getOrDefault(log.certifier(), RecoveryBases.NONE);
     }
 
     private long highestKept(AuditedLog log, Map<Integer, CertifiedHeader> heads, AuditReport report) {
@@ -254,6 +276,10 @@ public final class Auditor {
             silent.putIfAbsent(new Node(log.group(), member), "asked about " + log.name() + ", " + why);
             throw new MemberCopy.Flaw("gave no usable answer: " + why, true);
         }
+    }
+
+    boolean isClosed(AuditedLog log) {
+        return isClosed.test(log);
     }
 
     long nanoTime() {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.tallystick.ledger.audit.AuditReport;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.LeafVotes;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 
@@ -27,32 +29,35 @@ final class CopyComparison {
     private static final int MAX_TIMES_THE_USUAL_RANGES = 8;
     private static final long TRICKLING_NANOS = Duration.ofMinutes(1).toNanos();
 
-    private record Sighting(int member, Batch batch, CertifiedRange range) {}
+    record Sighting(int member, Batch batch, CertifiedRange range) {}
 
     private final Auditor auditor;
     private final AuditedLog log;
     private final AuditReport report;
 
-    /** The first batch met at each height that some copy has yet to pass. The hindmost reads next, so these are few. */
-    private final TreeMap<Long, Sighting> ahead = new TreeMap<>();
+    /** The first batch met at each height that some copy has yet to pass. The hindmost reads next, so these are few. Those of the governance log stay, for the other groups' copies. */
+    private final NavigableMap<Long, Sighting> ahead;
 
     private final Map<Integer, Long> spentNanos = new HashMap<>();
 
-    CopyComparison(Auditor auditor, AuditedLog log, AuditReport report) {
+    CopyComparison(Auditor auditor, AuditedLog log, NavigableMap<Long, Sighting> ofGovernance, AuditReport report) {
+        this.ahead = log.partition() == Catalog.GOVERNANCE_PARTITION ? ofGovernance : new TreeMap<>();
         this.auditor = auditor;
         this.log = log;
         this.report = report;
     }
 
     void run(long endHeight) throws InterruptedException {
-        report.onPartition();
+
         var copies = new ArrayList<MemberCopy>();
         auditor.membersFor(log).forEach(member -> copies.add(new MemberCopy(auditor, log, member, 0, null)));
         ChainAudit.Extent longest = null;
         long passed = 0;
         while (!copies.isEmpty()) {
             MemberCopy hindmost = Collections.min(copies, Comparator.comparingLong(MemberCopy::height));
-            ahead.headMap(hindmost.height(), true).clear();
+            if (log.partition() != Catalog.GOVERNANCE_PARTITION) {
+                ahead.headMap(hindmost.height(), true).clear();
+            }
             report.advance(Math.min(hindmost.height(), endHeight) - passed);
             passed = Math.min(hindmost.height(), endHeight);
             // A lost branch is read too, or the f + 1 liars of a fork could hide it behind a recovery that they make
@@ -67,7 +72,10 @@ final class CopyComparison {
             }
         }
         report.advance(endHeight - passed);
-        report.onVerified(longest);
+        if (log.group() == log.certifier()) {
+            report.onPartition();
+            report.onVerified(longest);
+        }
     }
 
     /**
@@ -97,7 +105,9 @@ final class CopyComparison {
             spentNanos.merge(copy.member, auditor.nanoTime() - startNanos, Long::sum);
             return range == null || agrees(copy.member, range);
         } catch (MemberCopy.Flaw flaw) {
-            auditor.onFlaw(log, copy.member, flaw, report);
+            if (!flaw.isDenial || !auditor.isClosed(log)) {
+                auditor.onFlaw(log, copy.member, flaw, report);
+            }
             return false;
         }
     }
@@ -115,7 +125,7 @@ final class CopyComparison {
 
     private void onFork(Sighting one, Sighting other) {
         Optional<ProvenOffence> found = Evidence.between(
-                auditor.verifierOf(log), log.group(), LeafVotes.of(one.range()), LeafVotes.of(other.range()));
+                auditor.verifierOf(log), log.certifier(), LeafVotes.of(one.range()), LeafVotes.of(other.range()));
         found.ifPresent(report::onEvidence);
         report.onProblem(
                 "In " + log.name() + ", " + ChainAudit.placeOf(one.batch().header()) + " is certified twice: "

@@ -26,8 +26,16 @@ final class MemberCopy {
         /** True if the member is away or behind, and so would be for other logs too. */
         final boolean isAbsence;
 
+        /** True if that is what an honest member says of a topic that is closed to the app. */
+        final boolean isDenial;
+
         Flaw(String what, boolean isAbsence) {
+            this(what, isAbsence, false);
+        }
+
+        private Flaw(String what, boolean isAbsence, boolean isDenial) {
             super(what);
+            this.isDenial = isDenial;
             this.isAbsence = isAbsence;
         }
     }
@@ -151,8 +159,8 @@ final class MemberCopy {
         }
         return switch (failed.problem()) {
             case DAMAGED -> new Flaw("says that its copy is damaged at height " + (height + 1) + offset(), false);
-            case FORBIDDEN -> new Flaw("says that this app may not read it", false);
-            case UNKNOWN_PARTITION -> new Flaw("does not know it", true);
+            case FORBIDDEN -> new Flaw("says that this app may not read it", false, true);
+            case UNKNOWN_PARTITION -> new Flaw("does not know it", true, true);
             case UNAVAILABLE -> new Flaw("is catching up", true);
             case BUSY -> new Flaw("is too busy to serve it", true);
         };

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.audit.Auditor;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
@@ -17,6 +19,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -33,6 +36,7 @@ class TrickledAuditTest {
     private final Auditor auditor = new Auditor(() -> proofFactory.roster, this::ask, nanos::get);
     private int liarsBatches = 1;
     private int othersBatches = 100;
+    private int answersLeft = Integer.MAX_VALUE;
 
     TrickledAuditTest() {
         ChainHead head = proofFactory.genesis(ProofFactory.PARTITION);
@@ -65,6 +69,16 @@ class TrickledAuditTest {
                 .contains("\"valid\":true", "\"firstOffset\":\"10\",\"nextOffset\":\"20\"");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "8, true", "0, false", "8, false"})
+    void aRefusalIsNoProblemOnceTheTopicIsClosed(int answers, boolean isClosed) throws InterruptedException {
+        answersLeft = answers;
+
+        auditor.compare(List.of(LOG), any -> isClosed, report);
+
+        assertThat(report.summary().problems().isEmpty()).isEqualTo(isClosed);
+    }
+
     @Test
     void anAuditNamesThatMemberAndEnds() throws InterruptedException {
         auditor.compare(List.of(LOG), report);
@@ -90,7 +104,9 @@ class TrickledAuditTest {
         assertThat(group).isZero();
         ToNode request = question.apply(0);
         ToClient answer;
-        if (request instanceof ToNode.Fetch fetch) {
+        if (answersLeft-- <= 0) {
+            answer = new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.FORBIDDEN);
+        } else if (request instanceof ToNode.Fetch fetch) {
             int from = (int) fetch.afterHeight();
             List<Batch> part =
                     log.subList(from, Math.min(BATCHES, from + (member == LIAR ? liarsBatches : othersBatches)));

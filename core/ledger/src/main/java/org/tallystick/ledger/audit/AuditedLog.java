@@ -20,6 +20,19 @@ public record AuditedLog(int group, int partition, String name) {
     public static final AuditedLog GOVERNANCE =
             new AuditedLog(GroupTree.ROOT, Catalog.GOVERNANCE_PARTITION, "the governance log");
 
+    /** Every group keeps a copy. */
+    public static AuditedLog governanceIn(int group) {
+        return group == GroupTree.ROOT
+                ? GOVERNANCE
+                : new AuditedLog(
+                        group, Catalog.GOVERNANCE_PARTITION, "group " + group + "'s copy of the governance log");
+    }
+
+    /** The group that signs its batches. */
+    public int certifier() {
+        return partition == Catalog.GOVERNANCE_PARTITION ? GroupTree.ROOT : group;
+    }
+
     public static AuditedLog of(Topic topic, int index) {
         int id = topic.partitionId(index);
         return new AuditedLog(topic.groupOf(index), id, topic.name() + "/" + index + " (partition ID " + id + ")");
@@ -63,6 +76,7 @@ public record AuditedLog(int group, int partition, String name) {
 
     /** One that takes no other group's word for this log. */
     public Verifier verifier(Roster roster, ProofCache cache) {
-        return new Verifier(roster, cache, (anyGroup, anyPartition) -> anyGroup == group && anyPartition == partition);
+        return new Verifier(
+                roster, cache, (anyGroup, anyPartition) -> anyGroup == certifier() && anyPartition == partition);
     }
 }
