@@ -1,10 +1,13 @@
-# NEW-CLIENT-83: after a recovery that loses a rival process's messages, a publisher gets a needless `OUTCOME_UNKNOWN` (open)
+# NEW-CLIENT-83: after a recovery that lost a rival process's messages, a publisher got a needless `OUTCOME_UNKNOWN`
 
-**How it shows.** A tester of the fix of [NEW-CLIENT-42](bug-new-client-42.md) saw it on real processes, and it is older than that fix. A second process of one ID publishes, and a recovery loses its messages.
-The first process was not restarted, and goes on. One of its later sends fails with `OUTCOME_UNKNOWN` (P8). The answer is not wrong, and nothing is lost or doubled.
+**Found by** a model that tested the fix of [NEW-CLIENT-42](bug-new-client-42.md) on real processes. It is older than that fix.
 
-**Cause.** It has not been traced. Most likely the publisher still counts the rival's lost numbers as proven.
+**How it showed.** A second process of one ID published, and a recovery lost its messages. The first process went on, and one of its later sends failed. Nothing was lost or doubled.
 
-**What was tried.** Nothing, as it was found too late for a change to the `Sequencer` to be tested. A restart of the publisher after the recovery should avoid it.
+**Cause.** The publisher still counted the rival's last slice as proven. When its own numbers reached that slice's end, the next slice named the rival's session as its predecessor, and no log could take it.
 
-**Test.** `LostRivalTest`, which is marked as expected to fail.
+**Fix.** A slice that follows the process's own acknowledged slice names that one's session.
+
+**Tests.** `LostRivalTest`.
+
+**Cost.** None.

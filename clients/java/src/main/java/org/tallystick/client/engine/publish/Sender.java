@@ -190,7 +190,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                     writer,
                     unanswered.values().stream().filter(sent -> !sent.isSent).toList());
         }
-        List<Transmission> fresh = cut();
+        List<Transmission> fresh = cut(writer.recovery());
         if (!fresh.isEmpty()) {
             sign(fresh);
             send(writer, fresh);
@@ -206,7 +206,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
     }
 
-    private List<Transmission> cut() {
+    private List<Transmission> cut(int recovery) {
         var fresh = new ArrayList<Transmission>(1);
         boolean wasWindowTight = isWindowTight;
         isWindowTight = false;
@@ -219,7 +219,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             }
             picker.remove(sequencer);
             PendingMessage inDoubt =
-                    sequencer.nextInDoubt(ids.mayHaveExpired(sequencer.publisher(), sequencer.partition));
+                    sequencer.nextInDoubt(recovery, ids.mayHaveExpired(sequencer.publisher(), sequencer.partition));
             if (neededBytes > 0 && !maySign(sequencer)) {
                 awaitClocks(sequencer);
             } else if (neededBytes > 0 && inDoubt != null) {

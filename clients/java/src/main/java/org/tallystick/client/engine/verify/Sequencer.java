@@ -114,6 +114,9 @@ public final class Sequencer<M extends OutgoingRecord> {
         void onNotAuthentic(ClientException error);
     }
 
+    /** So few cost less than a question to all members. */
+    private static final int MAX_RESENDS_IN_DOUBT = 32;
+
     public final int partition;
 
     private final TrustedRoster trusted;
@@ -166,6 +169,14 @@ public final class Sequencer<M extends OutgoingRecord> {
     private boolean expectsLateRefusals;
 
     private int renumberings;
+
+    /** This process's last acknowledged slice under the present ID. */
+    private @Nullable SliceHeader lastOwn;
+
+    /** The last recovery that a member has named, and the last after which the members have been asked how far this ID has come. */
+    private int namedRecovery;
+
+    private int askedInRecovery;
 
     public Sequencer(int partition, TrustedRoster trusted, Ids ids, Results<M> results, Listener<M> listener) {
         this.partition = partition;
@@ -264,11 +275,14 @@ public final class Sequencer<M extends OutgoingRecord> {
     /**
      * The next message, if a quorum must say how far the log goes before it is cut. One whose number may skip others is such a one. Once
      * it is signed, a refusal cannot keep it out of the log, because an earlier process can still fill the gap. So is one behind a
-     * conflict, whose resend would be logged if a recovery has lost its number.
+     * conflict, whose resend would be logged if a recovery has lost its number. And so is one of many resends after a recovery, since all
+     * of them may be in vain.
      *
+     * @param recovery the last that the member in use names
      * @param mayHaveExpired whether the ID may have. The members' answer to the slice then says more
      */
-    public @Nullable M nextInDoubt(boolean mayHaveExpired) {
+    public @Nullable M nextInDoubt(int recovery, boolean mayHaveExpired) {
+        namedRecovery = recovery;
         M first = queue.peek();
         if (first == null || first.sequence == null) {
             return null;
@@ -276,7 +290,14 @@ public final class Sequencer<M extends OutgoingRecord> {
         boolean isInDoubt = first.conflict() != null
                 ? !first.equals(askedAbout) || !isResend(first)
                 : !first.equals(askedAbout) && !mayHaveExpired && liesBeyondTheLog(first.sequence);
-        return isInDoubt ? first : null;
+        return isInDoubt || mayResendInVain(first) ? first : null;
+    }
+
+    private boolean mayResendInVain(M message) {
+        return resends.size() >= MAX_RESENDS_IN_DOUBT
+                && isResend(message)
+                && !message.equals(askedAbout)
+                && namedRecovery > Math.max(provenInRecovery, askedInRecovery);
     }
 
     private boolean liesBeyondTheLog(long sequence) {
@@ -293,9 +314,10 @@ public final class Sequencer<M extends OutgoingRecord> {
     public void onAskedAbout(M message, @Nullable ProvenLastSlice latest, int recovery) {
         ClientException conflict = message.conflict();
         // Without the log's number the slice would count as one that may skip, and late refusals would end it.
-        if ((conflict != null || expectsLateRefusals) && latest != null) {
+        if ((conflict != null || expectsLateRefusals || mayResendInVain(message)) && latest != null) {
             onLatest(latest, recovery);
         }
+        askedInRecovery = namedRecovery;
         if (!message.equals(queue.peek())) {
             return;
         }
@@ -334,6 +356,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             ownsNumbers = false;
             provenNextSequence = 0;
             provenSession = 0;
+            lastOwn = null;
         }
         List<M> messages = take(Math.min(roomBytes - InFlightSlice.OVERHEAD_BYTES, bodyBytes));
         M first = messages.get(0);
@@ -385,6 +408,10 @@ public final class Sequencer<M extends OutgoingRecord> {
         InFlightSlice<M> last = pipeline.peekLast();
         if (last != null && last.header.nextSequence() == sequence) {
             return last.header.session();
+        }
+        // A rival's slice that was proven to end here too is one that a recovery has lost.
+        if (ownsNumbers && lastOwn != null && lastOwn.nextSequence() == sequence) {
+            return lastOwn.session();
         }
         return sequence > 0 && sequence == provenNextSequence ? sessionBeforeNext : SliceHeader.ANY_SESSION;
     }
@@ -551,6 +578,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     private void acknowledge(InFlightSlice<M> slice) {
         SliceProof proof = Objects.requireNonNull(slice.proof());
         hasLooseSlices &= slice.header.session() != session;
+        lastOwn = slice.header;
         ids.onAcknowledged(proof.batch().header().timeMillis());
         expectsLateRefusals = false;
         ownsNumbers = true;

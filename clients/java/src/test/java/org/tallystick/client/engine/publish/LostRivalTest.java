@@ -8,14 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.knownbugs.KnownBug;
 
 /** A recovery loses the messages of a second process of one ID, and none of the first one's. */
 class LostRivalTest {
     private final ScriptedExchange exchange = new ScriptedExchange();
 
     @Test
-    @KnownBug("NEW-CLIENT-83")
     void aPublisherGoesOnPastTheNumbersOfALostRival() {
         App app = exchange.app();
         PublisherEngine older = app.publisher();

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
@@ -85,7 +84,6 @@ class ResendsAfterALossTest {
 
     /** The members take a second to refuse. Until they do, every resend is signed and sent in vain, and many times over. */
     @Test
-    @KnownBug("NEW-CLIENT-56")
     void theLossIsFoundBeforeEveryResendHasBeenSentInVain() {
         int lost = 200;
         publishAndLose(1, lost);
