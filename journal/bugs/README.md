@@ -288,7 +288,13 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-23](bug-kc-23.md) | KC-23: messages to encrypted topics failed after a recovery that lost nothing |
 | [bug-kc-9](bug-kc-9.md) | KC-9: a former member, or a revoked app, could open later messages (open for apps) |
 | [bug-hist-205](bug-hist-205.md) | HIST-205: a growth succeeded while its partitions took nothing |
-| [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
+| [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher held up its client |
+| [bug-core-404](bug-core-404.md) | CORE-404: a quiet publisher sent keys by the count from before a growth |
+| [bug-core-409](bug-core-409.md) | CORE-409: a lagging group made new clients misplace keys, and deny partitions |
+| [bug-proof-205](bug-proof-205.md) | PROOF-205: a topic's deletion made a running audit say NOT SOUND |
+| [bug-core-406](bug-core-406.md) | CORE-406: on a slow line, the receipt of a message in a large batch could not be fetched |
+| [bug-conn-403](bug-conn-403.md) | CONN-403: many look-ups of receipts at once failed while all members answered |
+| [bug-core-408](bug-core-408.md) | CORE-408: `tally publish` failed at its agreed rate, and left holes |
 | [bug-lib-504](bug-lib-504.md) | LIB-504: `tally subscribe --idle` never ended in an outage, and then failed when peers joined |
 | [bug-client-601](bug-client-601.md) | CLIENT-601: a true gap that was taken without a quorum stopped a subscriber at the next change of keys |
 | [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
@@ -297,7 +303,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-client-80](bug-new-client-80.md) | NEW-CLIENT-80: after a recovery that no report remembered, honest nodes served its lost batches as kept |
 | [bug-new-client-81](bug-new-client-81.md) | NEW-CLIENT-81: the wait before `DIVERGED` hid the error from `subscribe --idle`, and from a reader that pauses |
 | [bug-new-client-82](bug-new-client-82.md) | NEW-CLIENT-82: a publisher that reached only one member hung on a slice that it had signed twice |
-| [bug-new-client-83](bug-new-client-83.md) | NEW-CLIENT-83: after a recovery that loses a rival process's messages, a publisher gets a needless `OUTCOME_UNKNOWN` (open) |
+| [bug-new-client-83](bug-new-client-83.md) | NEW-CLIENT-83: after a recovery that lost a rival process's messages, a publisher got a needless `OUTCOME_UNKNOWN` |
 | [bug-new-client-90](bug-new-client-90.md) | NEW-CLIENT-90: a subscriber refused for ever the batches that a later recovery had brought back |
 | [bug-new-client-100](bug-new-client-100.md) | NEW-CLIENT-100: a client that is one change behind takes forged proofs |
 | [bug-new-client-102](bug-new-client-102.md) | NEW-CLIENT-102: liars who vouched for a wrong clock let messages overtake a refused one |
@@ -560,7 +566,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-309](bug-conn-309.md) | CONN-309: a header's name that was not UTF-8 was altered and acknowledged |
 | [bug-core-301](bug-core-301.md) | CORE-301: `tally topic create` succeeded for a deleted topic |
 | [bug-ops-301](bug-ops-301.md) | OPS-301: `tally subscribe --idle` took an outage for the end of the log |
-| [bug-ops-303](bug-ops-303.md) | OPS-303: the live audit says SOUND while a whole group is down |
+| [bug-ops-303](bug-ops-303.md) | OPS-303: the live audit said SOUND while a whole group was down |
 | [bug-ops-304](bug-ops-304.md) | OPS-304: a node whose ports the roster has changed stays on the old ones, and says that it is ready |
 | [bug-rec-2](bug-rec-2.md) | REC-2: retired node keys forged a message, or blocked the plan, through a recovery report |
 | [bug-rec-3](bug-rec-3.md) | REC-3: an oversized lock in a report wedged a partition, or spoiled the rebuilt nodes' copy |

@@ -113,6 +113,7 @@ final class PublishCommand implements Callable<Integer> {
                     instance == null ? PublisherOptions.DEFAULT : PublisherOptions.DEFAULT.withInstance(instance);
             Publisher publisher =
                     client.newPublisher(ids.withCompression(compression).withDeliveryTimeout(profile.timeout()));
+            publisher.timeOutInTurn();
             // On a thread of its own, so that a failure is reported even while stdin is silent.
             Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher, input));
             long acknowledged = awaitOutcomes(folder);

@@ -133,6 +133,11 @@ public final class Publisher implements AutoCloseable {
         driver.submit(() -> engine().limitRecoveries(limit));
     }
 
+    /** For an app that hands over a whole backlog at once. A message's delivery timeout then runs only once all earlier ones are acknowledged. */
+    public void timeOutInTurn() {
+        driver.submit(() -> engine().timeOutInTurn());
+    }
+
     /** Completes when {@link #trySend} would accept a message. */
     public CompletableFuture<Void> whenRoom() {
         return buffer.whenRoom();

@@ -2,6 +2,7 @@ package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,8 +10,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.faults.lies.Lie;
@@ -117,6 +121,27 @@ class GroupsTest {
         grow.run();
         exchange.runUntil(() -> outcomes.size() == 3);
         assertThat(outcomes).endsWith("grown");
+    }
+
+    @Test
+    void groupsThatMissedAGrowthDoNotMakeANewClientMisplaceKeys() {
+        exchange.groups().forEach(group -> group.runUntilCaughtUp(group.machines()));
+        exchange.groups().forEach(group -> group.network().block((from, to, _) -> from.group() != to.group()));
+        exchange.expectGrowth();
+        exchange.growTopic(new GrowTopic("topic-0", 7), 0, topics::add);
+        exchange.runUntil(() -> topics.size() > LEAF);
+        var app = new AppProcess(exchange.context(), exchange.newApp(1, "desk"), ClientOptions.DEFAULT);
+        var receipts = new ArrayList<Receipt>();
+
+        app.use(client -> {
+            PublisherEngine publisher = client.newPublisher(PublisherOptions.DEFAULT);
+            exchange.context().checker().apps().onSent(publisher.id(), "container-0");
+            var message = OutgoingMessage.ofText("topic-0", "").withKey("container-0".getBytes(StandardCharsets.UTF_8));
+            app.whenDone(publisher.send(message), receipts::add, app::onUnexpected);
+        });
+        exchange.runUntil(() -> !receipts.isEmpty());
+
+        assertThat(receipts.getFirst().partition()).isEqualTo(6);
     }
 
     @Test

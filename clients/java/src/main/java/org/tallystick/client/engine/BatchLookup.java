@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.engine.verify.VerifiedRange;
@@ -39,7 +40,7 @@ final class BatchLookup {
     private final Supplier<CompletableFuture<Boolean>> isTrimmed;
     private final CompletableFuture<Optional<VerifiedRange>> result = new CompletableFuture<>();
     private final Scheduler.Alarm next;
-    private final long deadlineMicros;
+    private long deadlineMicros;
     private final List<Integer> order;
 
     /** By member. One that has yet to answer is not asked again. */
@@ -105,6 +106,13 @@ final class BatchLookup {
     }
 
     private void askNext() {
+        // Time in the client's own queue counts against no member.
+        if (underWay.values().stream()
+                        .filter(question -> question.isKeptBack(ClientTimings.SLOW_RETRY_MICROS))
+                        .count()
+                > route.members.maxFaulty()) {
+            deadlineMicros += ROUND_MICROS;
+        }
         if (route.isOffline() || scheduler.now() >= deadlineMicros) {
             end();
             scheduler.fail(
@@ -114,9 +122,13 @@ final class BatchLookup {
                             "No member showed that part of the log. Check their status, then try again."));
             return;
         }
-        int member = order.get(tries++ % order.size());
         // A member that is slow stays in the race while the next is asked.
         next.setIn(ROUND_MICROS);
+        if (arriving() > route.members.maxFaulty()) {
+            // One of them is honest, and further copies would only share a slow line with it.
+            return;
+        }
+        int member = order.get(tries++ % order.size());
         if (underWay.containsKey(member)) {
             return;
         }
@@ -130,6 +142,13 @@ final class BatchLookup {
                         this::onFetched);
             }
         });
+    }
+
+    private long arriving() {
+        return underWay.keySet().stream()
+                .map(route::existingLink)
+                .filter(link -> link != null && link.isReceiving())
+                .count();
     }
 
     private void ask(Link link, LongFunction<ToNode> request, Link.Answer then) {

@@ -253,6 +253,8 @@ public final class ScriptedNode {
                         exchange.offersShortcuts
                                 ? log.provePlacement(query.topic(), heightOf(Catalog.GOVERNANCE_PARTITION))
                                 : List.of()));
+            } else if (request instanceof ToNode.GrowthQuery query) {
+                answer(new ToNode.PlacementQuery(query.id(), query.topic()));
             } else if (request instanceof ToNode.StandingsQuery query) {
                 say(new ToClient.Standings(
                         query.id(),

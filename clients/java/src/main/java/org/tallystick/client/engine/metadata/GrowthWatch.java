@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Contact;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -82,13 +83,18 @@ public final class GrowthWatch {
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final TopicDirectory topics;
+    private final Contact contact;
     private final Map<Link, Informant> informants = new LinkedHashMap<>(0);
     private final List<Consumer<TopicLayout>> listeners = new ArrayList<>(0);
+
+    /** When a member last showed each topic's partitions, apart from any notice. */
+    private final Map<String, Long> shownAtMicros = new HashMap<>(2);
 
     /** A topic has an entry while the governance log is being read for it. */
     private final Map<String, Set<Wait>> waits = new HashMap<>(0);
 
-    GrowthWatch(Scheduler scheduler, TrustedRoster trusted, TopicDirectory topics) {
+    GrowthWatch(Scheduler scheduler, TrustedRoster trusted, TopicDirectory topics, Contact contact) {
+        this.contact = contact;
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.topics = topics;
@@ -117,6 +123,10 @@ public final class GrowthWatch {
 
     /** @param isGrowth false if it is not what an earlier layout has grown into. Its one source may then have left a placement out */
     void onLayout(TopicLayout topic, boolean isGrowth) {
+        // With several groups, it may come from one that lags behind the topic's own.
+        if (trusted.roster().groups().size() == 1) {
+            shownAtMicros.putIfAbsent(topic.name(), scheduler.now());
+        }
         for (Informant informant : informants.values()) {
             if (!isGrowth && informant.names(topic.name())) {
                 informant.owe(topic.name());
@@ -130,6 +140,40 @@ public final class GrowthWatch {
             }
         }
         List.copyOf(listeners).forEach(listener -> listener.accept(topic));
+    }
+
+    /** False if the client may have missed the notice of a growth, for want of a connection. */
+    boolean isUpToDate(TopicLayout topic) {
+        return contact.hasLastedSince(shownAtMicros.getOrDefault(topic.name(), KeyWatch.LONG_AGO));
+    }
+
+    /** Calls back once a member of any of the topic's groups has shown what it has grown by. It outlasts any outage. */
+    void catchUp(TopicLayout topic, Runnable then, Consumer<ClientException> failed) {
+        String name = topic.name();
+        var queries = new ArrayList<MemberInUseQuery>();
+
+        Runnable onShown = () -> {
+            shownAtMicros.put(name, scheduler.now());
+            scheduler.later(then);
+        };
+        for (int group : topic.groups()) {
+            queries.add(new MemberInUseQuery(
+                    scheduler,
+                    topics.routeTo(group),
+                    questionAbout(name),
+                    (from, answer) -> {
+                        if (answer instanceof ToClient.Placed shown) {
+                            take(from, name, shown, onShown);
+                        } else {
+                            onShown.run();
+                        }
+                        queries.forEach(MemberInUseQuery::end);
+                    },
+                    error -> {
+                        queries.forEach(MemberInUseQuery::end);
+                        scheduler.later(() -> failed.accept(error));
+                    }));
+        }
     }
 
     /** One question at a time, so that a client with many topics holds up no other on that link. */

@@ -77,6 +77,7 @@ public final class TopicDirectory {
     public final DenialChecker denials;
     public final KeyHolder keyHolder;
     public final GrowthWatch growth;
+    public final PublishClearance publishing;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -120,7 +121,8 @@ public final class TopicDirectory {
         this.lossCheck = new LostDecisionsCheck(scheduler, trusted, routes.main(GroupTree.ROOT), this::learnKept);
         this.receipts = new ReceiptFactory(trusted);
         this.placements = new PlacementFetcher(scheduler, trusted);
-        this.growth = new GrowthWatch(scheduler, trusted, this);
+        this.growth = new GrowthWatch(scheduler, trusted, this, routes.contact);
+        this.publishing = new PublishClearance(this);
         routes.whenGrown(growth::onNotice);
     }
 
@@ -214,7 +216,7 @@ public final class TopicDirectory {
     }
 
     /** A topic that has lost only a growth is found again without that. */
-    private void onLost(int partition) {
+    void onLost(int partition) {
         revision++;
         used.values().stream()
                 .filter(topic -> topic.indexOf(partition) >= 0)
@@ -241,33 +243,6 @@ public final class TopicDirectory {
      */
     public void find(String name, long deadlineMicros, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
         findProven(name, deadlineMicros, Wanted.provenSince(0), found, failed);
-    }
-
-    /** Like {@link #find}, without a deadline. For an encrypted topic it also waits until messages may be sealed. */
-    public void findForPublishing(String name, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
-        find(
-                name,
-                Scheduler.NEVER,
-                topic -> {
-                    if (topic.isEncrypted() && !keysOf(topic).lease.maySeal()) {
-                        keysOf(topic)
-                                .lease
-                                .await(
-                                        () -> {
-                                            if (keysOf(topic).isLost()) {
-                                                lost.add(topic.firstPartition());
-                                                revision++;
-                                                findForPublishing(name, found, failed);
-                                            } else {
-                                                found.accept(topic);
-                                            }
-                                        },
-                                        failed);
-                    } else {
-                        found.accept(topic);
-                    }
-                },
-                failed);
     }
 
     /**

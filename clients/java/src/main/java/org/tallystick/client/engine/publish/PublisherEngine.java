@@ -60,7 +60,7 @@ public final class PublisherEngine {
     private RecoveryLimit recoveryLimit = (group, recovery) -> recovery;
     private @Nullable ClientException stoppedBy;
 
-    /** Most publishers keep to one topic, and so are spared three look-ups. No earlier message still waits for it. */
+    /** Most publishers keep to one topic, and so are spared its look-up. */
     private @Nullable TopicLayout lastTopic;
 
     private int lastRevision;
@@ -94,6 +94,10 @@ public final class PublisherEngine {
 
     public void limitRecoveries(RecoveryLimit limit) {
         recoveryLimit = limit;
+    }
+
+    public void timeOutInTurn() {
+        results.timesOutInTurn = true;
     }
 
     /** The one that new messages go under. */
@@ -136,7 +140,7 @@ public final class PublisherEngine {
                 && lastTopic != null
                 && lastTopic.name().equals(message.topic)
                 && lastRevision == topics.revision()
-                && (!lastTopic.isEncrypted() || mayGoAtOnce(lastTopic))) {
+                && mayGoAtOnce(lastTopic, message)) {
 
             assign(lastTopic, message);
             return;
@@ -144,7 +148,7 @@ public final class PublisherEngine {
         TopicLayout topic = topics.known(message.topic);
         if (stoppedBy != null) {
             results.fail(message, stoppedBy);
-        } else if (topic == null || topics.isLost(topic) || !mayGoAtOnce(topic)) {
+        } else if (topic == null || topics.isLost(topic) || !mayGoAtOnce(topic, message)) {
             awaitTopic(message);
         } else {
             lastTopic = topic;
@@ -153,9 +157,12 @@ public final class PublisherEngine {
         }
     }
 
-    private boolean mayGoAtOnce(TopicLayout topic) {
-        return !awaitingTopic.containsKey(topic.name())
-                && (!topic.isEncrypted() || topics.keysOf(topic).lease.maySeal());
+    private boolean mayGoAtOnce(TopicLayout topic, PendingMessage message) {
+        return !awaitingTopic.containsKey(topic.name()) && topics.publishing.isGiven(topic, goesByKey(message));
+    }
+
+    private static boolean goesByKey(PendingMessage message) {
+        return message.partition == null && message.key != null;
     }
 
     /** The height of the batch that holds a command, and the last recovery before that was certified. */
@@ -197,8 +204,9 @@ public final class PublisherEngine {
             return;
         }
         long startMicros = scheduler.now();
-        topics.findForPublishing(
+        topics.publishing.await(
                 name,
+                () -> waiting.stream().anyMatch(PublisherEngine::goesByKey),
                 topic -> {
                     awaitingTopic.remove(name);
                     for (PendingMessage message; (message = waiting.poll()) != null; ) {

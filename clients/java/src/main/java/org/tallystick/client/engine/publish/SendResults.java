@@ -24,6 +24,11 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     private final UntoldMessages untold = new UntoldMessages();
     private long accepted;
 
+    boolean timesOutInTurn;
+
+    /** When a message last became the oldest, by the acknowledgement of the one before it. */
+    private long turnBeganAtMicros = Long.MIN_VALUE;
+
     /** The likely cause of a timeout, until the next acknowledgement. */
     private @Nullable String suspectedCause;
 
@@ -57,6 +62,9 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     @Override
     public void acknowledge(PendingMessage message, LoggedRecord logged) {
         suspectedCause = null;
+        if (timesOutInTurn && message.equals(untold.oldest())) {
+            turnBeganAtMicros = scheduler.now();
+        }
         release(message);
         if (message.keyWatch != null) {
             message.keyWatch.lease.onLogged(logged, message.acceptedAtMicros, message.isPinned());
@@ -108,7 +116,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     /** A message that is in a slice cannot be {@linkplain Sequencer#withdraw withdrawn}, so only its future gives up. */
     private void expire() {
         for (PendingMessage oldest; (oldest = untold.oldest()) != null; ) {
-            long leftMicros = oldest.acceptedAtMicros + timeoutMicros - scheduler.now();
+            long leftMicros = Math.max(oldest.acceptedAtMicros, turnBeganAtMicros) + timeoutMicros - scheduler.now();
             if (leftMicros > 0) {
                 expiry.setIn(leftMicros);
                 return;

@@ -65,7 +65,7 @@ public final class Link implements Network.Receiver {
         }
 
         /** True if others have kept it back, so that the member has not had this long for it, and the member is answering those. */
-        boolean isKeptBack(long allowedMicros) {
+        public boolean isKeptBack(long allowedMicros) {
             return line != null && scheduler.now() - Math.min(sentAtMicros, answeredAtMicros) < allowedMicros;
         }
     }
@@ -375,6 +375,7 @@ public final class Link implements Network.Receiver {
         if (standing != null) {
             unheardOf.clear();
         }
+        route.onHeard(this);
         trusted.refresh();
         Question question = message instanceof ToClient.Answer answer ? open.get(answer.id()) : null;
         if (question != null && question.skipsTheGate) {

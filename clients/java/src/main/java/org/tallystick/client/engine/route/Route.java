@@ -514,7 +514,14 @@ public final class Route {
         }
     }
 
+    void onHeard(Link link) {
+        if (link.standing() == Standing.CURRENT) {
+            routes.contact.onHeard();
+        }
+    }
+
     void onFailed(Link link, Reason reason, String detail) {
+        routes.onLinksLost();
         if (uses(link) || (isUnsatisfied() && link.standing() == null) || reason == Reason.LYING) {
             blame(link.member, reason, detail, uses(link));
         } else {
@@ -588,6 +595,7 @@ public final class Route {
     }
 
     private void dropCurrent() {
+        routes.onLinksLost();
         current = null;
         suspicion = null;
         announce.request();

@@ -19,6 +19,7 @@ import org.tallystick.ledger.wire.ToClient;
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
 public final class Routes {
     public final MemberClocks clocks;
+    public final Contact contact;
 
     final Scheduler scheduler;
     final TrustedRoster trusted;
@@ -43,6 +44,7 @@ public final class Routes {
                 scheduler, identity.credential(), trusted.roster().epoch());
         this.scheduler = scheduler;
         this.clocks = new MemberClocks(scheduler);
+        this.contact = new Contact(scheduler);
         this.trusted = trusted;
         this.recoveries = new RecoveryFetcher(scheduler, trusted);
         this.network = network;
@@ -58,6 +60,12 @@ public final class Routes {
     /** Names who hears these notices, from any link of any route. */
     public void whenGrown(BiConsumer<Link, ToClient.Grown> listener) {
         onGrown = listener;
+    }
+
+    void onLinksLost() {
+        if (all.stream().allMatch(route -> route.readableLinks().isEmpty())) {
+            contact.onLost();
+        }
     }
 
     boolean isOffline() {
