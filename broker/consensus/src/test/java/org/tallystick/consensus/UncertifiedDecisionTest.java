@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -59,6 +61,18 @@ class UncertifiedDecisionTest {
         cutThePower();
 
         assertThat(exchange.happensWithin(30 * SECOND, this::isTrimmed)).isFalse();
+    }
+
+    /** The leader of the governance log stays down, so the topic is ready first. The shorter retention is the control. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIfItsCertificateComesLate(boolean isLengthened) {
+        decide(isLengthened ? Retention.DEFAULT : new Retention(26_000, Retention.UNLIMITED));
+
+        cutThePower();
+        node(governanceLeader()).isUp = false;
+
+        assertThat(exchange.happensWithin(30 * SECOND, this::isTrimmedAnywhere)).isEqualTo(!isLengthened);
     }
 
     @Test
@@ -196,7 +210,15 @@ class UncertifiedDecisionTest {
     }
 
     private boolean isTrimmed() {
-        return node(0).log(PARTITION).stream()
+        return isTrimmedAt(0);
+    }
+
+    private boolean isTrimmedAnywhere() {
+        return IntStream.range(0, MEMBERS).anyMatch(this::isTrimmedAt);
+    }
+
+    private boolean isTrimmedAt(int member) {
+        return node(member).log(PARTITION).stream()
                 .flatMap(range -> range.batches().stream())
                 .map(Batch::checkpoint)
                 .filter(Objects::nonNull)

@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -64,6 +66,8 @@ class WithheldDecisionTest {
         }
 
         assertThat(node(2).height(LOG)).isEqualTo(log.size() - 1);
+        // It cannot rejoin either, which alone would hold the trim back. So only this shows its doubt.
+        assertThat(node(2).replica).extracting("owedDecisions.inDoubt").isEqualTo(true);
         assertThat(exchange.happensWithin(20 * SECOND, this::isTrimmed)).isFalse();
     }
 
@@ -78,6 +82,23 @@ class WithheldDecisionTest {
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 60_000);
 
         assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isFalse();
+    }
+
+    /** A leap ages only records that have seen as long a one before. The retention that stays is the control. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIfTheyHaveBeenSuspendedBefore(boolean isLengthened) {
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 110_000);
+        exchange.runFor(8 * SECOND);
+        exchange.network = (_, to, sent) -> to != LEADER || sent instanceof Heartbeat || sent instanceof Envelope;
+        if (isLengthened) {
+            lengthen();
+        }
+        assertThat(isTrimmed()).isFalse();
+
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis += 100_000);
+
+        assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isEqualTo(!isLengthened);
     }
 
     private void lengthen() {
