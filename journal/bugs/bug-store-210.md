@@ -6,7 +6,7 @@
 
 **Cause.** The folders had the default mode.
 
-**Fix.** Each put closes its folder to others. The object `recovery` lies in the node's top folder, so its first put also closes what earlier releases wrote.
+**Fix.** Each put closes its folder to others. The object `decisions` lies in the node's top folder, so its first put also closes what earlier releases wrote.
 
 **Cost and limits.** A volume that refuses a change of mode keeps that of its mount.
 

@@ -61,6 +61,20 @@ public final class BackupUpdate {
         verifier = new Verifier(roster, new ProofCache(REMEMBERED_SIGNATURES)).trustingRetiredKeys();
     }
 
+    /** The latest that the store proves. Under an earlier one, nothing that was logged since the change could be verified (P1). */
+    public Roster latestRoster() throws IOException {
+        try {
+            return EpochProof.extend(
+                    roster,
+                    bucket.decisions()
+                            .filter(stored -> stored.enacted().number() >= store.localLog().enactedRecovery().number())
+                            .map(Decisions::changes)
+                            .orElse(List.of()));
+        } catch (InvalidProofException ofAnotherBranch) {
+            return roster;
+        }
+    }
+
     /** A crash leaves some partitions done and the others as they were, so it is simply run again. */
     public void dropWhatHasExpired() throws IOException {
         try {
@@ -83,7 +97,7 @@ public final class BackupUpdate {
 
     /** Adds all that the store holds beyond the folder's logs, unless a recovery has given it up (P1). It too is run again after a crash. */
     public void addWhatFollows(JournalRecord.RecoveryStatus status) throws IOException {
-        RecoveryBases enacted = bucket.recovery().orElse(RecoveryBases.NONE);
+        RecoveryBases enacted = bucket.decisions().map(Decisions::enacted).orElse(RecoveryBases.NONE);
         if (enacted.number() > status.enacted().number()) {
             journal.appendAndSync(List.of(
                     new JournalRecord.Amnesia(true),

@@ -1,8 +1,10 @@
 package org.tallystick.cold;
 
+import java.util.function.Supplier;
+import org.tallystick.ledger.roster.Roster;
+import java.util.Collections;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,15 +57,7 @@ public final class ColdHistory implements AutoCloseable {
         var counters = new ColdCounters(warnings);
         var bucket = new NodeBucket(cold, seat, counters);
         var log = new ColdLog(bucket, store, cold.settings());
-        parts = new ColdParts(
-                store,
-                bucket,
-                log,
-                new SegmentCutter(store, cold.settings()),
-                new StartKeeper(store, bucket),
-                new RoomReserve(bucket),
-                cold.settings(),
-                counters);
+        parts = new ColdParts(store, bucket, log, new SegmentCutter(store, cold.settings()), new StartKeeper(store, bucket), new RoomReserve(bucket), cold.settings(), counters);
         decisions = new DecisionKeeper(parts, seat.ordersGovernance());
         store.localLog().readOnFrom(log);
     }
@@ -120,11 +114,11 @@ public final class ColdHistory implements AutoCloseable {
      *
      * @param isCatchingUp a log that is behind has an old trim point, and would take what has expired since for lost
      */
-    public List<Chore> chores(LongSupplier scrubBytesPerSecond, BooleanSupplier isCatchingUp) {
+    public List<Chore> chores(Supplier<Roster> rosters, LongSupplier scrubBytesPerSecond, BooleanSupplier isCatchingUp) {
         var audit = new ColdAudit(parts, partition -> moverOf(partition).uploader());
         var scrub = new ColdScrub(parts, audit);
         var attempts = new ArrayList<Attempt>();
-        attempts.add((nowMillis, _) -> decisions.step(nowMillis));
+        attempts.add((nowMillis, _) -> decisions.step(nowMillis, rosters.get()));
         IntStream.range(0, MoverLane.LANES)
                 .forEach(lane -> attempts.add(new MoverLane(lane, parts, this::moverOf)::step));
         attempts.add((_, _) -> isCatchingUp.getAsBoolean() ? LONGEST_REST_MILLIS : audit.step());
@@ -146,8 +140,7 @@ public final class ColdHistory implements AutoCloseable {
         var survey = new ColdSurvey(parts);
         return Collections.nCopies(
                 MoverLane.LANES,
-                restingAfterFailures(
-                        (_, _) -> !isCatchingUp.getAsBoolean() && survey.step() ? 0 : LONGEST_REST_MILLIS));
+                restingAfterFailures((_, _) -> !isCatchingUp.getAsBoolean() && survey.step() ? 0 : LONGEST_REST_MILLIS));
     }
 
     private static Chore restingAfterFailures(Attempt attempt) {

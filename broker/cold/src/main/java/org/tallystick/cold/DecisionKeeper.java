@@ -1,18 +1,22 @@
 package org.tallystick.cold;
 
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.governance.RecoveryBases;
 import java.io.IOException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.storage.history.LocalLog;
 
 /**
- * Stores what a recovery needs beside the segments, as soon as it changes: the last recovery, and in group 0 the governance log,
+ * Stores what a recovery needs beside the segments, as soon as it changes: the {@link Decisions}, and in group 0 the governance log,
  * without which the segments would be of no topic (P1). See {@link BackupUpdate}. One thread at a time uses it.
  */
 final class DecisionKeeper {
     private final ColdParts parts;
     private final GovernanceCopy governance;
     private final boolean ordersGovernance;
-    private int keptRecovery;
+    private @Nullable Decisions kept;
     private long keptGovernance;
     private long readAgainAtMillis;
 
@@ -23,26 +27,22 @@ final class DecisionKeeper {
     }
 
     /** Returns how long to rest. */
-    long step(long nowMillis) throws IOException {
+    long step(long nowMillis, Roster roster) throws IOException {
         if (nowMillis >= readAgainAtMillis) {
             // The store may have lost them.
             readAgainAtMillis = nowMillis + parts.settings().auditMillis();
-            keptRecovery = -1;
+            kept = null;
             keptGovernance = 0;
         }
-        RecoveryBases own = parts.store().localLog().enactedRecovery();
-        if (own.number() != keptRecovery) {
-            // A node that is being rebuilt knows less than its store does.
-            if (parts.bucket()
-                    .recovery()
-                    .filter(stored -> stored.number() > own.number() || stored.equals(own))
-                    .isEmpty()) {
-                parts.bucket().putRecovery(own);
-                if (parts.bucket().recovery().filter(own::equals).isEmpty()) {
+        var own = new Decisions(parts.store().localLog().enactedRecovery(), EpochProof.chainOf(roster));
+        if (kept == null || !kept.reaches(own)) {
+            if (!isStored(own)) {
+                parts.bucket().putDecisions(own);
+                if (!isStored(own)) {
                     throw parts.bucket().notGivenBack();
                 }
             }
-            keptRecovery = own.number();
+            kept = own;
         }
         if (ordersGovernance) {
             try {
@@ -52,5 +52,9 @@ final class DecisionKeeper {
             }
         }
         return Math.min(ColdHistory.LONGEST_REST_MILLIS, parts.settings().uploadMillis() / 2);
+    }
+
+    private boolean isStored(Decisions own) throws IOException {
+        return parts.bucket().decisions().filter(stored -> stored.reaches(own)).isPresent();
     }
 }

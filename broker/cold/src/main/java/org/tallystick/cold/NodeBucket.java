@@ -207,13 +207,12 @@ final class NodeBucket {
         return partitions;
     }
 
-    void putRecovery(RecoveryBases enacted) throws IOException {
-        store(recoveryKey(), seal.close(recoveryKey(), enacted.encode()));
+    void putDecisions(Decisions decisions) throws IOException {
+        store(decisionsKey(), seal.close(decisionsKey(), decisions.encode()));
     }
 
-    /** The last that the node knew, which tells the segments of a branch that was given up from the others. */
-    Optional<RecoveryBases> recovery() throws IOException {
-        return sealed(Catalog.GOVERNANCE_PARTITION, "the last recovery", recoveryKey(), RecoveryBases::read);
+    Optional<Decisions> decisions() throws IOException {
+        return sealed(Catalog.GOVERNANCE_PARTITION, "the object of decisions", decisionsKey(), Decisions::read);
     }
 
     void putGovernance(CertifiedRange range) throws IOException {
@@ -378,8 +377,8 @@ final class NodeBucket {
         return prefix + "seals/";
     }
 
-    private String recoveryKey() {
-        return prefix + "recovery";
+    private String decisionsKey() {
+        return prefix + "decisions";
     }
 
     private String reserveKey() {

@@ -180,7 +180,7 @@ class ColdFolderTest extends ColdHistoryContract {
 
         assertThat(objects.keys)
                 .satisfiesExactly(
-                        key -> assertThat(key).endsWith("/recovery"),
+                        key -> assertThat(key).endsWith("/decisions"),
                         key -> assertThat(key).endsWith("/reserve"),
                         key -> assertThat(key).contains("/seals/"),
                         key -> assertThat(key).endsWith(StartName.ofOwn(node.store, PARTITION)));
@@ -484,6 +484,23 @@ class ColdFolderTest extends ColdHistoryContract {
         node.repair();
 
         assertThat(node.firstOnDisk()).isEqualTo(1);
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    @Test
+    void norDoesATrimMakeItForgetTheRestOfAHole() throws IOException {
+        grow(5, Retention.DEFAULT);
+        goCold();
+        node.close();
+        node = new ColdNode(folder.resolve("data"), log, null, ColdNode.SEAL);
+        node.store.findHoles(1000);
+
+        log.checkpoint(new Retention(Retention.UNLIMITED, 1_500_000));
+        node.store.appendAndSync(log.flushes.getLast());
+
+        assertThat(node.store.startHeight(PARTITION)).isPositive();
+        assertThat(node.store.damage()).isNotEmpty();
+        node.repair();
         assertThatAllIsAnsweredAsByThePeer();
     }
 

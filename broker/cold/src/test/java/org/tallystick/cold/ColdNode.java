@@ -55,7 +55,7 @@ final class ColdNode implements AutoCloseable {
         if (objects != null) {
             cold = new ColdHistory(new ColdStore(objects, seal, SETTINGS), peer.seat(), store, warnings::add);
             chores.addAll(cold.surveys(() -> isCatchingUp));
-            chores.addAll(cold.chores(() -> Long.MAX_VALUE, () -> isCatchingUp));
+            chores.addAll(cold.chores(peer.seat()::roster, () -> Long.MAX_VALUE, () -> isCatchingUp));
         }
     }
 

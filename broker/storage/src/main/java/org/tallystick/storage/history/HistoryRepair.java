@@ -41,10 +41,17 @@ public final class HistoryRepair {
     }
 
     public List<Height> damage() {
-        blocks.damage
-                .entrySet()
-                .removeIf(known -> known.getValue()
-                        <= storeState.bounds(known.getKey().partition()).start().height());
+        blocks.damage.forEach((place, lastKnown) -> {
+            int partition = place.partition();
+            long start = storeState.bounds(partition).start().height();
+            if (lastKnown <= start) {
+                blocks.damage.remove(place, lastKnown);
+                // A hole is listed by its first height alone, and may go on beyond the trim point. The next repair shows whether it does.
+                if (blocks.nextOnDisk(partition, start) > start + 1) {
+                    blocks.damage.merge(new Height(partition, start - 1), start + 1, Math::max);
+                }
+            }
+        });
         return List.copyOf(blocks.damage.keySet());
     }
 
