@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import org.tallystick.ledger.trust.EpochProof;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -103,7 +103,12 @@ public record NodeConfig(
      * auditor with the founding roster needs their proofs.
      */
     public void keepRosterInDataFolder() {
-        RosterStore.keepIfLater(seat().roster(), dataFolder());
+        RosterStore.keepIfLater(seat().roster(), this);
+    }
+
+    /** Where it keeps the latest roster outside the data folder. */
+    public List<Path> rosterCopies() {
+        return RosterStore.copiesOf(seat.roster(), markFolder, keyFile);
     }
 
     /** For a data folder that has just been made. It holds every message, also of closed topics. One that the operator has made is left alone. */
@@ -130,7 +135,7 @@ public record NodeConfig(
     }
 
     private static NodeConfig parse(Path file, JsonSection in) {
-        Roster roster = RosterStore.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"));
+        Roster roster = RosterStore.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"), parseMarkFolder(in), in.path("keys"));
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
         if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
             throw in.wrong(

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import java.util.stream.Stream;
+import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Files;
@@ -40,16 +42,40 @@ final class RosterStore {
         latest = new LatestRoster(config.seat().roster(), this::keep);
     }
 
-    /** The later of the configured roster and the one in the data folder. */
-    static Roster latestOf(Roster configured, Path dataFolder) {
-        Path file = dataFolder.resolve(FILE);
+    /** The latest of the configured roster and those that the node has kept. */
+    static Roster latestOf(Roster configured, Path dataFolder, Path markFolder, Path keyFile) {
+        Roster latest = laterOf(configured, dataFolder.resolve(FILE));
+        for (Path copy : copiesOf(configured, markFolder, keyFile)) {
+            latest = laterOf(latest, copy);
+        }
+        return latest;
+    }
+
+    /** They outlast the data folder. Under an old roster, a rebuilt node would believe thieves of retired keys (P2, P7). */
+    static List<Path> copiesOf(Roster roster, Path markFolder, Path keyFile) {
+        String name = roster.exchange().toString().substring(0, 16) + ".roster";
+        return Stream.of(markFolder.resolve(name), keyFile.toAbsolutePath().normalize().resolveSibling(name))
+                .distinct()
+                .toList();
+    }
+
+    private static Roster laterOf(Roster configured, Path file) {
         Roster kept = Files.exists(file) ? RosterFile.read(file) : configured;
         // The store refuses another exchange's folder, and says what to do.
         return kept.exchange().equals(configured.exchange()) ? configured.mergedWith(kept) : configured;
     }
 
-    static void keepIfLater(Roster roster, Path dataFolder) {
-        Path file = dataFolder.resolve(FILE);
+    /** The keys may lie where the node cannot write. */
+    static void keepIfLater(Roster roster, NodeConfig config) {
+        keepIfLater(roster, config.dataFolder().resolve(FILE));
+        for (Path copy : config.rosterCopies()) {
+            if (Files.isWritable(copy.resolveSibling("."))) {
+                keepIfLater(roster, copy);
+            }
+        }
+    }
+
+    private static void keepIfLater(Roster roster, Path file) {
         if (roster.epoch() > (Files.exists(file) ? RosterFile.read(file).epoch() : 0)) {
             RosterFile.write(file, roster);
         }
@@ -80,7 +106,7 @@ final class RosterStore {
     /** Whichever thread learns of the change waits for this sync. That happens once for each epoch. */
     private void keep(Roster roster) {
         try {
-            RosterFile.write(config.dataFolder().resolve(FILE), roster);
+            keepIfLater(roster, config);
         } catch (ConfigException e) {
             onFailure.uncaughtException(
                     Thread.currentThread(),

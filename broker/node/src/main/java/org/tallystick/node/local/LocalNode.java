@@ -105,7 +105,11 @@ public final class LocalNode {
     public synchronized void wipe() {
         kill();
         try {
-            Files.deleteIfExists(RollbackMark.fileOf(NodeConfig.read(folder.configFile(member, group))));
+            NodeConfig config = NodeConfig.read(folder.configFile(member, group));
+            Files.deleteIfExists(RollbackMark.fileOf(config));
+            for (Path copy : config.rosterCopies()) {
+                Files.deleteIfExists(copy);
+            }
             Folders.delete(folder.dataFolder(member, group));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot delete the data of " + name(), e);

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.cli;
 
+import org.tallystick.node.NodeConfig;
+import java.util.stream.Stream;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +43,7 @@ class BackToTheEpochOfTheBackupsTest {
             Files.delete(Path.of(exchange.files.profileFile() + ".roster"));
             Files.delete(folder.resolve("next.key"));
             Files.delete(folder.resolve("next.pub"));
+            deleteKeptRosters();
             restoreAndReport(exchange, 2);
             signAndEnact(exchange, 2);
 
@@ -68,6 +71,27 @@ class BackToTheEpochOfTheBackupsTest {
             signAndEnact(exchange, 1);
 
             assertThatTheLogGoesOn(exchange);
+        }
+    }
+
+    @Test
+    void aNodeThatHasLostItsDataFolderStillKnowsWhichKeysAreRetired() throws IOException {
+        try (var exchange = new SmallExchange(folder)) {
+            exchange.rotateNodeKeys(ROTATED);
+            exchange.nodes.killAll();
+            Files.copy(folder.resolve("founding.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+
+            Files.move(exchange.files.dataFolder(0), folder.resolve("lost"));
+
+            assertThat(NodeConfig.read(exchange.files.configFile(0)).seat().roster().epoch()).isEqualTo(1);
+        }
+    }
+
+    private void deleteKeptRosters() throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path kept : files.filter(file -> file.toString().endsWith(".roster")).toList()) {
+                Files.delete(kept);
+            }
         }
     }
 
