@@ -104,8 +104,8 @@ public final class Checkpoints {
             boolean mayTrim,
             long steadyMillis) {
         LogSummary atTip = partition.chain.summariesAtTip().getFirst();
-        boolean isWary = Ageing.mustBeWary(steadyMillis, partition.retentionAt(governanceHeight));
-        Checkpoint due = next(partition, atTip, timeMillis, clockMillis, governanceHeight, isWary);
+        Ageing.Trust trust = Ageing.Trust.after(steadyMillis, partition.retentionAt(governanceHeight));
+        Checkpoint due = next(partition, atTip, timeMillis, clockMillis, governanceHeight, trust);
         return due == null || mayTrim ? due : due.keepingRecordsAfter(atTip.start());
     }
 
@@ -115,7 +115,7 @@ public final class Checkpoints {
             long timeMillis,
             long clockMillis,
             long governanceHeight,
-            boolean isWary) {
+            Ageing.Trust trust) {
         Placements placements = placementsOf(partition);
         boolean isFirstOfEpoch = atTip.checkpointedIn() < epochs.at(governanceHeight);
         long dueSince = isFirstOfEpoch
@@ -127,7 +127,7 @@ public final class Checkpoints {
         Retention retention = partition.retentionAt(governanceHeight);
         Checkpoint due = partition.chain.checkpointAt(
                 atTip, timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
-        due = due != null && isWary ? atTip.wary(due, timeMillis) : due;
+        due = due != null && trust != Ageing.Trust.USUAL ? atTip.under(trust, due, timeMillis) : due;
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());
@@ -135,27 +135,28 @@ public final class Checkpoints {
 
     /** A voter's own clock must agree, because a false date could expire a whole log. Any voter takes a wary trim (P8). */
     boolean isValid(Partition partition, Batch batch, long clockMillis) {
-        boolean mustBeWary = Ageing.mustBeWary(clock.steadyMillis(), partition.retentionAt(batch.governanceHeight()));
-        return (!mustBeWary && isValid(partition, batch, clockMillis, false))
-                || isValid(partition, batch, clockMillis, true);
+        Ageing.Trust most = Ageing.Trust.after(clock.steadyMillis(), partition.retentionAt(batch.governanceHeight()));
+        return (most != Ageing.Trust.WARY && isValid(partition, batch, clockMillis, Ageing.Trust.USUAL))
+                || isValid(partition, batch, clockMillis, Ageing.Trust.WARY)
+                || (most == Ageing.Trust.WATCHED && isValid(partition, batch, clockMillis, most));
     }
 
-    private boolean isValid(Partition partition, Batch batch, long clockMillis, boolean isWary) {
+    private boolean isValid(Partition partition, Batch batch, long clockMillis, Ageing.Trust trust) {
         var atTip = partition.chain.summariesAtTip();
-        return isValid(partition, atTip.getFirst(), batch, clockMillis, isWary)
-                || (atTip.size() > 1 && isValid(partition, atTip.getLast(), batch, clockMillis, isWary));
+        return isValid(partition, atTip.getFirst(), batch, clockMillis, trust)
+                || (atTip.size() > 1 && isValid(partition, atTip.getLast(), batch, clockMillis, trust));
     }
 
-    private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis, boolean isWary) {
+    private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis, Ageing.Trust trust) {
         long height = batch.governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.timeMillis();
         Checkpoint proposed = Objects.requireNonNull(batch.checkpoint());
-        Checkpoint due = next(partition, atTip, time, clockMillis, height, isWary);
+        Checkpoint due = next(partition, atTip, time, clockMillis, height, trust);
         // A leader that may lack a decision must not trim, and its other checkpoints cannot wait for the parent group
         // (P8).
         boolean mayKeep = partitions.get(Catalog.GOVERNANCE_PARTITION) == null && !partition.isDeletedAt(height);
-        return (isHarmless(partition, atTip, time, clockMillis, height, isWary)
+        return (isHarmless(partition, atTip, time, clockMillis, height, trust)
                         || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
@@ -166,10 +167,10 @@ public final class Checkpoints {
 
     /** Any time that an honest clock may show is allowed (P8), unless it would cut a retention short. A deleted topic has none to cut. */
     private static boolean isHarmless(
-            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long height, boolean isWary) {
+            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long height, Ageing.Trust trust) {
         return Math.abs(timeMillis - clockMillis) <= Retention.MAX_CLOCK_SLACK_MILLIS
                 && (partition.isDeletedAt(height)
-                        || atTip.keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(height), isWary));
+                        || atTip.keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(height), trust));
     }
 
     /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */

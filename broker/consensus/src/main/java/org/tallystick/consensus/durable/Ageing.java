@@ -26,6 +26,20 @@ public final class Ageing {
     /** The gap before a checkpoint that is taken at its word. */
     static final Ageing NONE = new Ageing(0, 0, 0, Retention.UNLIMITED, false);
 
+    /** How far a trim may rely on the time since the last checkpoint. */
+    public enum Trust {
+        /** It is safe whatever leap a lying leader has hidden. */
+        WARY,
+        USUAL,
+        /** The gap counts even if no checkpoint has witnessed it, as when an idle partition's retention has just been shortened. */
+        WATCHED;
+
+        /** The most for a node whose clock has not leapt for so long. Either it has watched a mark age, or the mark is older still (P1). */
+        public static Trust after(long steadyMillis, Retention retention) {
+            return mustBeWary(steadyMillis, retention) ? WARY : steadyMillis >= retention.millis() ? WATCHED : USUAL;
+        }
+    }
+
     /** What a mark remembers of the gaps since it was made. */
     record Age(long markMillis, long longestStepMillis, long creditMillis) {}
 
@@ -74,6 +88,11 @@ public final class Ageing {
                 countedMillis > MINUTE_MILLIS + USUAL_DELAY_MILLIS ? countedMillis : 0,
                 strideMillis,
                 keepsCredit);
+    }
+
+    /** The same gap, for a trim with that much trust. */
+    Ageing under(Trust trust) {
+        return trust == Trust.WATCHED && keepsCredit && uncountedMillis > 0 ? NONE : this;
     }
 
     /** The mark once this gap has passed. */

@@ -332,9 +332,9 @@ public final class LogSummary implements Encodable {
     }
 
     /** How many marks that checkpoint trims. */
-    private int trimmedMarks(long timeMillis, Retention retention, boolean isWary) {
+    private int trimmedMarks(long timeMillis, Retention retention, Ageing.Trust trust) {
         return expiredMarks(
-                timeMillis - doubtMillis(timeMillis, retention), gapUntil(timeMillis, retention), retention, isWary);
+                timeMillis - doubtMillis(timeMillis, retention), gapUntil(timeMillis, retention).under(trust), retention, trust == Ageing.Trust.WARY);
     }
 
     private void onMarksChanged() {
@@ -361,12 +361,12 @@ public final class LogSummary implements Encodable {
      * True if by this clock, give or take the slack, a next checkpoint with this time dates no mark early and trims no mark early. Any
      * other error in its time only keeps data longer.
      */
-    public boolean keepsAllThatIsOwed(long timeMillis, long clockMillis, Retention retention, boolean isWary) {
+    public boolean keepsAllThatIsOwed(long timeMillis, long clockMillis, Retention retention, Ageing.Trust trust) {
         long doubt = doubtMillis(timeMillis, retention);
         long slack = retention.clockSlackMillis();
         return (uncoveredBytes == 0 || timeMillis + doubt >= clockMillis - slack)
-                && trimmedMarks(timeMillis, retention, isWary)
-                        <= expiredMarks(clockMillis + slack, Ageing.NONE, retention, isWary);
+                && trimmedMarks(timeMillis, retention, trust)
+                        <= expiredMarks(clockMillis + slack, Ageing.NONE, retention, trust == Ageing.Trust.WARY);
     }
 
     /** A mark that has expired takes those before it along, whatever their times: all their records are older. */
@@ -485,12 +485,12 @@ public final class LogSummary implements Encodable {
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         Snapshot here = snapshotAt(head, sequences);
-        return new Checkpoint(here, startAfter(trimmedMarks(timeMillis, retention, false), here), retention, removal);
+        return new Checkpoint(here, startAfter(trimmedMarks(timeMillis, retention, Ageing.Trust.USUAL), here), retention, removal);
     }
 
-    /** That checkpoint with a wary trim, which is safe whatever leap a lying leader has hidden. See {@link Ageing#mustBeWary}. */
-    public Checkpoint wary(Checkpoint due, long timeMillis) {
-        Snapshot start = startAfter(trimmedMarks(timeMillis, due.retention(), true), due.here());
+    /** That checkpoint with the trim of so much trust. */
+    public Checkpoint under(Ageing.Trust trust, Checkpoint due, long timeMillis) {
+        Snapshot start = startAfter(trimmedMarks(timeMillis, due.retention(), trust), due.here());
         return start.equals(due.start()) ? due : new Checkpoint(due.here(), start, due.retention(), due.removal());
     }
 

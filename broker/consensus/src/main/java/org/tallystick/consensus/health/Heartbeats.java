@@ -168,7 +168,7 @@ public final class Heartbeats {
         peers.onOpinionHeard();
         Heartbeat.Fitness fitness = heartbeat.opinion().fitness();
         peer.hasRoom = fitness.hasRoom();
-        peer.steadySince = env.now() - 1000 * fitness.steadyMillis();
+        peer.onSteadyFor(fitness.steadyMillis(), env.now());
         peer.wallAheadMillis =
                 fitness.wallMillis() <= 0 ? 0 : Math.min(fitness.wallMillis(), 1L << 61) - env.wallMillis();
         // Heights are listed by partition, so that of the governance log comes first if at all.

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import org.tallystick.ledger.log.Retention;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,8 @@ public final class Peer {
 
     /** When, by its own word, it started or its wall clock last leapt. */
     long steadySince = Clock.NEVER;
+
+    private long steadinessToldAt = Clock.NEVER;
 
     /** Both nodes' queues are in it, so an overloaded peer counts as a distant one. */
     private long lastRoundTripMicros;
@@ -198,5 +201,14 @@ public final class Peer {
 
     public long governanceHeight() {
         return governanceHeight;
+    }
+
+    /** A heartbeat states no more than a brief retention. Such statements join up while each reaches back to the last. */
+    void onSteadyFor(long steadyMillis, long now) {
+        long since = now - 1000 * steadyMillis;
+        if (steadyMillis < Retention.BRIEF_MILLIS || since > steadinessToldAt || since < steadySince) {
+            steadySince = since;
+        }
+        steadinessToldAt = now;
     }
 }

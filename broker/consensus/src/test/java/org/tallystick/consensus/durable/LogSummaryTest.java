@@ -193,7 +193,7 @@ class LogSummaryTest {
         for (int second = 0; second < 1000 && !isTrimmedWarily; second++) {
             passSecond(true);
             var due = summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE);
-            isTrimmedWarily = summary.wary(due, now).start().height() > 0;
+            isTrimmedWarily = summary.under(Ageing.Trust.WARY, due, now).start().height() > 0;
             heldSeconds += due.start().height() > 0 && !isTrimmedWarily ? 1 : 0;
         }
 

@@ -1,5 +1,6 @@
 package org.tallystick.node.local;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -1,0 +1,69 @@
+package org.tallystick.consensus;
+
+import org.tallystick.ledger.log.Checkpoint;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.consensus.MemoryExchange.MEMBERS;
+import static org.tallystick.consensus.MemoryExchange.SECOND;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.MemoryExchange.Node;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.CertifiedRange;
+
+/** A topic that keeps all for ever has been idle for twelve minutes, or so its clocks say. Its retention is then cut to nine. */
+class ShortenedWhileIdleTest {
+    private static final int PARTITION = 1;
+
+    private final MemoryExchange exchange = new MemoryExchange(1);
+
+    ShortenedWhileIdleTest() {
+        exchange.govern(new CreateTopic("topic", 1, new Retention(Retention.UNLIMITED, Retention.UNLIMITED), false, 1));
+        exchange.node(0, 0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
+        exchange.runFor(70 * SECOND);
+        assertThat(exchange.node(0, 0).height(PARTITION)).isEqualTo(2);
+    }
+
+    @Test
+    void itIsTrimmedAtOnceIfTheVotersHaveWatchedThatTimePass() {
+        exchange.runFor(720 * SECOND);
+
+        assertThat(isTrimmedSoonAfterTheCut()).isTrue();
+    }
+
+    @Test
+    void butNotIfTheirClocksHaveLeapt() {
+        IntStream.range(0, MEMBERS).forEach(member -> exchange.node(0, member).clockErrorMillis = 720_000);
+
+        assertThat(isTrimmedSoonAfterTheCut()).isFalse();
+    }
+
+    private boolean isTrimmedSoonAfterTheCut() {
+        var cut = new SetRetention("topic", new Retention(540_000, Retention.UNLIMITED));
+        var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(cut));
+        exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
+        for (int voter = 1; voter < 5; voter++) {
+            exchange.govern(MotionVote.sign(exchange.roster.exchange(), exchange.authorityOf(voter), motion.digest(), voter, true));
+        }
+        return exchange.happensWithin(20 * SECOND, () -> {
+            Checkpoint last = exchange.node(0, 0).log(PARTITION).getLast().last().checkpoint();
+            return last != null && last.start().height() > 0;
+        });
+    }
+}
