@@ -603,6 +603,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-408](bug-ops-408.md) | OPS-408: a trim made a node forget a hole in its history |
 | [bug-kb-8](bug-kb-8.md) | KB-8: a rebuilt node forgot which keys were retired |
 | [bug-store-213](bug-store-213.md) | STORE-213: a shortened retention spared idle partitions |
+| [bug-ops-404](bug-ops-404.md) | OPS-404: a recovery read each store only up to its first gap |
+| [bug-ops-407](bug-ops-407.md) | OPS-407: one change of keys made a recovery ignore the stored governance log |
 | [bug-store-208](bug-store-208.md) | STORE-208: a node that gave up cold history fetched nothing back |
 | [bug-store-204](bug-store-204.md) | STORE-204: an odd answer of a store halted the node, or passed for an empty bucket |
 | [bug-store-205](bug-store-205.md) | STORE-205: a hanging store kept a node from stopping |

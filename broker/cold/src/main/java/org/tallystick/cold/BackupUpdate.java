@@ -38,7 +38,7 @@ public final class BackupUpdate {
     private static final int REMEMBERED_SIGNATURES = 1024;
 
     /** 64 TiB of one partition. It ends the listing of a store that makes names up. */
-    private static final int MAX_SEGMENTS = 1 << 22;
+    static final int MAX_SEGMENTS = 1 << 22;
 
     private final Store store;
     private final Journal journal;
@@ -74,6 +74,10 @@ public final class BackupUpdate {
         } catch (InvalidProofException ofAnotherBranch) {
             return roster;
         }
+    }
+
+    public StrandedHistory stranded() {
+        return new StrandedHistory(store, bucket, ofKeysInUse);
     }
 
     /** A crash leaves some partitions done and the others as they were, so it is simply run again. */
@@ -161,8 +165,7 @@ public final class BackupUpdate {
                 && last.recovery() >= store.localLog().enactedRecovery().number()) {
             notes.accept("Cold history has partition ID " + partition + " up to height " + last.lastHeight()
                     + ", but leads only to height " + store.height(partition)
-                    + ". The rest is lost unless another member holds it."
-                    + " Tell the others before anybody signs.");
+                    + ". Have every member run `tally recover supply`, and run it again with their files in the folder, before anybody signs.");
         }
     }
 
@@ -170,7 +173,7 @@ public final class BackupUpdate {
     private boolean restsOnRetiredKeys(SegmentName last) throws IOException {
         try {
             SegmentDirectory directory = bucket.directoryOf(last);
-            return restsOnRetiredKeys(read(last, directory, directory.blocks().getLast()));
+            return restsOnRetiredKeys(bucket.bodyOf(last, directory, directory.blocks().getLast()));
         } catch (MalformedException damaged) {
             return false;
         }
@@ -208,7 +211,7 @@ public final class BackupUpdate {
         try {
             SegmentDirectory directory = bucket.directoryOf(name);
             for (SegmentDirectory.Entry block : directory.blocks()) {
-                if (block.last().height() > store.height(partition) && !append(read(name, directory, block))) {
+                if (block.last().height() > store.height(partition) && !append(bucket.bodyOf(name, directory, block))) {
                     break;
                 }
             }
@@ -220,12 +223,6 @@ public final class BackupUpdate {
             store.localLog().release(partition, before, store.height(partition));
             var _ = store.diskSpace(ColdHistory.LONGEST_REST_MILLIS);
         }
-    }
-
-    private CertifiedRange read(SegmentName name, SegmentDirectory directory, SegmentDirectory.Entry block)
-            throws IOException {
-        return directory.bodyOf(
-                block, ByteBuffer.wrap(bucket.blockBytes(name, block.bodyPosition(), block.bodyBytes())));
     }
 
     /** Returns false unless the range leads the log on. One that does shows that the folder has forgotten votes (P7). */

@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
@@ -107,6 +108,12 @@ final class NodeBucket {
     /** They are unchecked, until the directory has vouched for them. */
     byte[] blockBytes(SegmentName name, int position, int length) throws IOException {
         return part(name, name.directoryBytes() + position, length);
+    }
+
+    CertifiedRange bodyOf(SegmentName name, SegmentDirectory directory, SegmentDirectory.Entry block)
+            throws IOException {
+        return directory.bodyOf(
+                block, ByteBuffer.wrap(blockBytes(name, block.bodyPosition(), block.bodyBytes())));
     }
 
     private byte[] part(SegmentName name, int from, int length) throws IOException {

@@ -45,6 +45,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  */
 public record NodeConfig(
         Path file,
+        Path rosterFile,
         Seat seat,
         PrivateKeys keys,
         Path keyFile,
@@ -166,6 +167,7 @@ public record NodeConfig(
         Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
         return new NodeConfig(
                 file,
+                in.path("roster"),
                 seat,
                 keys,
                 in.path("keys"),

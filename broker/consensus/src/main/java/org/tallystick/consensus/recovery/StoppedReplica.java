@@ -1,16 +1,19 @@
 package org.tallystick.consensus.recovery;
 
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.Leaf;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Anchors;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -31,13 +34,11 @@ import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.GroupTree;
@@ -66,6 +67,7 @@ public final class StoppedReplica {
     private final List<RecoveredPartition> partitions;
 
     private final SortedMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
+    private final SortedMap<Integer, QuorumProof> stranded = new TreeMap<>();
 
     public StoppedReplica(Seat seat, RecoveredState recovered, Journal journal, History history) {
         this.seat = seat;
@@ -79,6 +81,11 @@ public final class StoppedReplica {
                 .filter(stored -> seat.ordersGovernance() || stored.partition() != Catalog.GOVERNANCE_PARTITION)
                 .sorted(Comparator.comparingInt(RecoveredPartition::partition))
                 .toList();
+    }
+
+    /** The node's cold history holds batches up to this certificate, beyond a gap at the end of its log. Only {@link Spares} have those. */
+    public void addStranded(QuorumProof end) {
+        stranded.put(end.leaf().partition(), end);
     }
 
     public JournalRecord.RecoveryStatus status() {
@@ -117,10 +124,11 @@ public final class StoppedReplica {
                 .filter(stored -> stored.lock() != null)
                 .map(this::claimOf)
                 .toList();
-        List<QuorumProof> unreadable = partitions.stream()
+        var unreadable = new TreeMap<>(stranded);
+partitions.stream()
                 .filter(stored -> damage.containsKey(stored.partition()))
                 .flatMap(stored -> Stream.ofNullable(stored.lock()))
-                .toList();
+                .forEach(lock -> unreadable.putIfAbsent(lock.leaf().partition(), lock));
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
         journal.appendAndSync(List.of(status.withReport(number, reportCounter)));
         return new NodeReport(
@@ -134,7 +142,7 @@ public final class StoppedReplica {
                         seat.ordersGovernance()
                                 ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance))
                                 : 0,
-                        unreadable)
+ List.copyOf(unreadable.values()))
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 
@@ -227,10 +235,21 @@ public final class StoppedReplica {
                 damage.put(stored.partition(), e);
             }
         }
+        stranded.forEach((partition, end) -> {
+            long height = Math.max(reports.floorHeight(partition), history.height(partition));
+            while (height < end.leaf().height() && !damage.containsKey(partition)) {
+                CertifiedRange next = spares.after(partition, height).orElse(null);
+                if (next == null) {
+                    damage.put(partition, new DamagedHistoryException("Cold history lacks height " + (height + 1), null));
+                } else {
+                    out.accept(new SuppliedRange(null, next));
+                    height = next.last().height();
+                }
+            }
+        });
     }
 
-    private void supplyOne(
-            RecoveredPartition stored, RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
+    private void supplyOne(RecoveredPartition stored, RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
         int partition = stored.partition();
         long floor = reports.floorHeight(partition);
         long end = history.height(partition);

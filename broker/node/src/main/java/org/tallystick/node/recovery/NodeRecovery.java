@@ -1,17 +1,23 @@
 package org.tallystick.node.recovery;
 
-import java.io.IOException;
+import org.tallystick.config.RosterFile;
+import org.tallystick.cold.StrandedHistory;
+import org.tallystick.cold.BackupUpdate;
 import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdStore;
 import org.tallystick.config.ConfigException;
@@ -27,10 +33,7 @@ import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
-import org.tallystick.ledger.proof.CertifiedHeader;
-import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.GroupTree;
-import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.FirstStart;
 import org.tallystick.node.NodeConfig;
@@ -43,7 +46,7 @@ import org.tallystick.storage.device.StorageException;
 /** The steps of a recovery that a node's operator takes, while the node is stopped. Each throws {@link ConfigException} if refused. */
 public final class NodeRecovery {
     private interface Step<T> {
-        T takeOn(StoppedReplica replica) throws IOException;
+        T takeOn(StoppedReplica replica, StoppedReplica.Spares inCold) throws IOException;
     }
 
     private interface FolderStep<T> {
@@ -95,18 +98,16 @@ public final class NodeRecovery {
 
     /** Halts the node and writes its report. The recovery excuses a restore before this, and no later one. */
     public Reported report(int number) throws IOException {
-        var _ = onDataFolder((store, cold) -> {
+        boolean hasCold = onDataFolder((store, cold) -> {
             RecoveredState state = new RollbackMark(config, _ -> {}).settle(store, store.recovered());
             return addColdHistory(store, cold, state);
         });
-        return onStoppedNode(replica -> {
+        return onStoppedNode(hasCold, (replica, _) -> {
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
-            requireNoDamage(
-                    replica,
-                    "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
+            requireNoDamage(replica, "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
                     "Then send the report to every member all the same, and run `tally recover supply` when `sign` asks for it.");
             return new Reported(
                     signed.report().digest(),
@@ -120,19 +121,12 @@ public final class NodeRecovery {
      * Returns the size of the file.
      */
     public long supply(Collection<ShownReceipt> receipts) throws IOException {
-        if (config.cold() != null) {
-            var _ = onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered()));
-        }
-        return onStoppedNode(replica -> {
+        boolean hasCold = config.cold() != null && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered()));
+        return onStoppedNode(hasCold, (replica, inCold) -> {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
                 int number = folder.statedReportOf(seat.member()).orElseThrow().number();
-                return writeSupply(
-                        replica,
-                        RecoveryFolder.Kind.governanceIn(seat.groupId()),
-                        number,
-                        replica::supplyGovernance,
-                        List.of());
+                return writeSupply(replica, RecoveryFolder.Kind.governanceIn(seat.groupId()), number, replica::supplyGovernance, List.of());
             }
             int number = numberToSupplyFor(replica.status());
             if (number == 0) {
@@ -150,19 +144,13 @@ public final class NodeRecovery {
                                 + ". Copy all members' reports there first.");
             }
             List<CertifiedHeader> besideReceipts = receipts.stream()
-                    .flatMap(receipt -> Stream.of(
-                            receipt.batch().header(), receipt.checkpoint().header()))
+                    .flatMap(receipt -> Stream.of(receipt.batch().header(), receipt.checkpoint().header()))
                     .filter(header -> header.group() == seat.groupId())
                     .distinct()
                     .flatMap(header -> replica.headerBeside(header).stream())
                     .toList();
-            return writeSupply(
-                    replica,
-                    RecoveryFolder.Kind.BATCHES,
-                    number,
-                    out -> replica.supply(
-                            planner, (partition, height) -> suppliedAfter(partition, height, planner), out),
-                    besideReceipts);
+            return writeSupply(replica, RecoveryFolder.Kind.BATCHES, number,
+                    out -> replica.supply(planner, (partition, height) -> inCold.after(partition, height).or(() -> suppliedAfter(partition, height, planner)), out), besideReceipts);
         });
     }
 
@@ -179,26 +167,14 @@ public final class NodeRecovery {
         return Math.max(stated, status.isHalted() ? status.reportedFor() : 0);
     }
 
-    private long writeSupply(
-            StoppedReplica replica,
-            RecoveryFolder.Kind kind,
-            int number,
-            Consumer<Consumer<SuppliedRange>> ranges,
-            List<CertifiedHeader> headers)
-            throws IOException {
+    private long writeSupply(StoppedReplica replica, RecoveryFolder.Kind kind, int number,
+            Consumer<Consumer<SuppliedRange>> ranges, List<CertifiedHeader> headers) throws IOException {
         Path file = new SupplyFile(folder, seat.member(), kind)
-                .write(
-                        seat.roster().exchange(),
-                        number,
-                        config.keys().signing(),
-                        out -> {
-                            ranges.accept(out);
-                            return replica.damage().isEmpty();
-                        },
-                        headers);
-        requireNoDamage(
-                replica,
-                file + " is incomplete. It has all but the partitions named above, and those up to their damage.",
+                .write(seat.roster().exchange(), number, config.keys().signing(), out -> {
+                    ranges.accept(out);
+                    return replica.damage().isEmpty();
+                }, headers);
+        requireNoDamage(replica, file + " is incomplete. It has all but the partitions named above, and those up to their damage.",
                 "Then send the file to every member all the same, and ask them all to supply. Run this again with their files in the"
                         + " folder, since those may bridge the damage. What nobody supplies is lost.");
         return Files.size(file);
@@ -209,15 +185,11 @@ public final class NodeRecovery {
         var found = new ArrayList<CertifiedRange>();
         try {
             for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
-                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
-                        .read(
-                                next -> {
-                                    if (found.isEmpty()) {
-                                        planner.provenAfter(partition, height, next)
-                                                .ifPresent(found::add);
-                                    }
-                                },
-                                _ -> {});
+                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).read(next -> {
+                    if (found.isEmpty()) {
+                        planner.provenAfter(partition, height, next).ifPresent(found::add);
+                    }
+                }, _ -> {});
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -227,9 +199,8 @@ public final class NodeRecovery {
 
     /** Damage fails the command, so that nobody overlooks it, but only once all that is intact has been written. */
     private void requireNoDamage(StoppedReplica replica, String outcome, String nextSteps) {
-        replica.damage()
-                .forEach((partition, damage) -> notes.accept(
-                        "Partition ID " + partition + " is used only up to its damage. " + firstLineOf(damage)));
+        replica.damage().forEach((partition, damage) ->
+                notes.accept("Partition ID " + partition + " is used only up to its damage. " + firstLineOf(damage)));
         if (!replica.damage().isEmpty()) {
             throw new ConfigException(outcome + indexAdvice() + " " + nextSteps);
         }
@@ -275,7 +246,7 @@ public final class NodeRecovery {
     public Enacted enact() throws IOException {
         RecoveryFolder.Approved approved = folder.approved();
         dropWhatHasExpired();
-        return onStoppedNode(replica -> {
+        return onStoppedNode(false, (replica, _) -> {
             RecoveryPlan plan = approved.recovery().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
             if (plan.group() == seat.groupId() && approved.recovery().objectionIn(seat.roster()) == null) {
@@ -288,8 +259,7 @@ public final class NodeRecovery {
             for (RecoveryImport.Pass pass : into.passes()) {
                 for (RecoveryFolder.Kind kind : supplies) {
                     for (int member : folder.membersWith(kind)) {
-                        new SupplyFile(folder, member, kind)
-                                .read(pass::addSupplied, _ -> {})
+                        new SupplyFile(folder, member, kind).read(pass::addSupplied, _ -> {})
                                 .ifPresent(problems::add);
                     }
                 }
@@ -307,16 +277,32 @@ public final class NodeRecovery {
         });
     }
 
-    private <T> T onStoppedNode(Step<T> step) throws IOException {
-        return onDataFolder(
-                (store, _) -> step.takeOn(new StoppedReplica(seat, store.recovered(), journalOf(store), store)));
+    /** @param hasCold true if cold history has just been added to the folder */
+    private <T> T onStoppedNode(boolean hasCold, Step<T> step) throws IOException {
+        return onDataFolder((store, cold) -> {
+            var replica = new StoppedReplica(seat, store.recovered(), journalOf(store), store);
+            if (!hasCold || cold == null) {
+                return step.takeOn(replica, (_, _) -> Optional.empty());
+            }
+            StrandedHistory stranded = cold.updateOf(store, journalOf(store), seat, notes).stranded();
+            stranded.ends().forEach(replica::addStranded);
+            return step.takeOn(replica, (partition, height) -> {
+                try {
+                    return stranded.after(partition, height);
+                } catch (IOException e) {
+                    throw new DamagedHistoryException("Cold history cannot be read: " + e.getMessage(), e);
+                }
+            });
+        });
     }
 
     /** Returns false if there is none to be read. A folder that is neither restored nor empty holds all that its store does. */
     private boolean addColdHistory(Store store, @Nullable ColdStore cold, RecoveredState state) {
         try {
             if (cold != null) {
-                cold.updateOf(store, journalOf(store), seat, notes).addWhatFollows(state.recovery());
+                BackupUpdate update = cold.updateOf(store, journalOf(store), seat, notes);
+                requireRoster(update.latestRoster());
+                update.addWhatFollows(state.recovery());
             }
             return cold != null;
         } catch (IOException e) {
@@ -330,6 +316,18 @@ public final class NodeRecovery {
             }
             noteOutage(e);
             return false;
+        }
+    }
+
+    /** With no node running, the store may be all that still knows a change of the roster. Every member needs it in order to sign. */
+    private void requireRoster(Roster stored) throws IOException {
+        if (stored.epoch() > seat.roster().epoch()) {
+            Path file = Files.createDirectories(folder.path()).resolve("roster-of-epoch-" + stored.epoch() + ".json");
+            RosterFile own = RosterFile.readDraft(config.rosterFile());
+            new RosterFile(own.roster().mergedWith(stored), own.signatures()).write(file);
+            throw new ConfigException("Nothing was done. This node's roster is of epoch " + seat.roster().epoch()
+                    + ", and its cold history proves a later one, which is now in " + file
+                    + ". Every member puts that in place of its own and its nodes' roster files. Then run this command again.");
         }
     }
 

@@ -1,5 +1,9 @@
 package org.tallystick.acceptance.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.tallystick.node.local.LocalNode;
+import java.util.stream.IntStream;
 import org.tallystick.node.NodeConfig;
 import java.util.stream.Stream;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -53,8 +57,9 @@ class BackToTheEpochOfTheBackupsTest {
         }
     }
 
-    @Test
-    void withColdHistoryTheChangeIsNotLost() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void withColdHistoryTheChangeIsNotLost(boolean hasAnybodyTheRoster) throws IOException {
         try (var exchange = new SmallExchange(folder)) {
             publishAndBackUp(exchange);
             LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 2, "auditSeconds", 2));
@@ -66,7 +71,8 @@ class BackToTheEpochOfTheBackupsTest {
             }
             exchange.nodes.killAll();
 
-            Files.copy(folder.resolve("latest.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+            Path latest = hasAnybodyTheRoster ? folder.resolve("latest.json") : rosterFromColdHistory(exchange);
+            Files.copy(latest, exchange.files.rosterFile(), REPLACE_EXISTING);
             restoreAndReport(exchange, 1);
             signAndEnact(exchange, 1);
 
@@ -85,6 +91,48 @@ class BackToTheEpochOfTheBackupsTest {
 
             assertThat(NodeConfig.read(exchange.files.configFile(0)).seat().roster().epoch()).isEqualTo(1);
         }
+    }
+
+    /** Each store has lost another segment, and every disk is lost. */
+    @Test
+    void storesWithGapsBridgeEachOther() throws IOException {
+        try (var exchange = new SmallExchange(folder)) {
+            exchange.nodes.killAll();
+            LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 1, "segmentKib", 64));
+            exchange.nodes.startAll();
+            exchange.tally("topic create releases --partitions 1").succeeded();
+            List<String> sent = IntStream.range(0, 5).mapToObj(part -> "part-" + part + "-" + "x".repeat(70_000)).toList();
+            for (String message : sent) {
+                exchange.start("publish releases").type(message + "\n").finish().succeeded();
+                exchange.nodes.await(0, "one of four whose stores have it", _ -> segmentsWith(message).size() == SmallExchange.MEMBERS);
+            }
+            exchange.nodes.nodes().forEach(LocalNode::wipe);
+            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+                Files.delete(segmentsWith(sent.get(member)).get(member));
+            }
+            List<String> nodes = IntStream.range(0, SmallExchange.MEMBERS).mapToObj(member -> exchange.files.configFile(member) + " recovery-1").toList();
+
+            nodes.forEach(node -> exchange.tally("recover report " + node + " --number 1").succeeded());
+            exchange.as(0, "recover sign recovery-1").failedSaying("has not supplied");
+            nodes.forEach(node -> exchange.tally("recover supply " + node));
+            nodes.forEach(node -> exchange.tally("recover supply " + node).succeeded());
+            signAndEnact(exchange, 1);
+
+            assertThat(exchange.tally("subscribe releases --from-beginning --max 5").lines()).isEqualTo(sent);
+        }
+    }
+
+    /** In the order of the members' folders. */
+    private List<Path> segmentsWith(String message) {
+        return TallyProcess.start(folder, Map.of(), List.of("grep", "-rls", "--include=*-*-*-*-*-*", message.substring(0, 20), "."))
+                .finish().lines().stream().sorted().map(folder::resolve).toList();
+    }
+
+    private Path rosterFromColdHistory(SmallExchange exchange) throws IOException {
+        Files.copy(folder.resolve("founding.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+        exchange.nodes.node(0).wipe();
+        exchange.tally("recover report " + exchange.files.configFile(0) + " recovery-1 --number 1").failedSaying("roster-of-epoch-1.json");
+        return folder.resolve("recovery-1/roster-of-epoch-1.json");
     }
 
     private void deleteKeptRosters() throws IOException {

@@ -1,0 +1,90 @@
+package org.tallystick.cold;
+
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.trust.EpochProof;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallystick.cold.segment.SegmentDirectory;
+import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.storage.Store;
+
+/**
+ * What an object store holds beyond a gap, once a {@link BackupUpdate} has led the data folder up to that. The folder cannot take it,
+ * but another member may supply the gap, and a recovery must then keep the rest (P1).
+ */
+public final class StrandedHistory {
+    private final Store store;
+    private final NodeBucket bucket;
+    private final Verifier verifier;
+
+    StrandedHistory(Store store, NodeBucket bucket, Verifier verifier) {
+        this.store = store;
+        this.bucket = bucket;
+        this.verifier = verifier;
+    }
+
+    /** The last certificate of each such partition. */
+    public List<QuorumProof> ends() throws IOException {
+        var ends = new ArrayList<QuorumProof>();
+        for (int partition : bucket.partitions()) {
+            for (SegmentName name : bucket.namesFrom(partition, store.height(partition) + 1, BackupUpdate.MAX_SEGMENTS).reversed()) {
+                CertifiedRange last = provenBlock(name, name.lastHeight()).orElse(null);
+                if (last != null) {
+                    ends.add(last.certificate());
+                    break;
+                }
+            }
+        }
+        return ends;
+    }
+
+    /** Proven batches that begin just above that height. */
+    public Optional<CertifiedRange> after(int partition, long height) throws IOException {
+        for (SegmentName name : ColdLog.holding(bucket.namesFrom(partition, height + 1, NodeBucket.MAX_CANDIDATES), height + 1)) {
+            CertifiedRange block = provenBlock(name, height + 1).orElse(null);
+            if (block != null) {
+                return Optional.of(new CertifiedRange(
+                        block.batches().stream().filter(batch -> batch.height() > height).toList(), block.certificate()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<CertifiedRange> provenBlock(SegmentName name, long height) throws IOException {
+        try {
+            SegmentDirectory directory = bucket.directoryOf(name);
+            for (SegmentDirectory.Entry block : directory.blocks()) {
+                if (block.last().height() >= height) {
+                    CertifiedRange range = bucket.bodyOf(name, directory, block);
+                    verifier.verify(range);
+                    return Optional.of(range).filter(_ -> !store.localLog().enactedRecovery().givesUp(range.certificate()));
+                }
+            }
+        } catch (MalformedException | InvalidProofException ofNoUse) {
+            // Another segment may hold the same heights.
+        }
+        return Optional.empty();
+    }
+}
