@@ -37,6 +37,9 @@ final class RandomRecoveries {
         this.mayLose = mayLose;
         world = group.context().world();
         dice = world.dice();
+        if (mayLose) {
+            members().forEach(machine -> machine.storage().mayComeToHoldTheOnlyCopy());
+        }
         backUpSome();
         world.repeat(3 * World.SECOND, storm::isRaging, this::backUpSome);
         world.repeat(World.SECOND, () -> true, this::rebuildAStrayedNode);

@@ -117,7 +117,7 @@ final class NodeAudit implements NodeObserver {
     @Override
     public void onDamageWaiting(List<Height> places) {
         if (!places.isEmpty() && !isALiarBehindTwoRecoveries()) {
-            machine.storage().onDamageFound(places.toString());
+            machine.storage().onDamageWaiting(places);
         }
     }
 

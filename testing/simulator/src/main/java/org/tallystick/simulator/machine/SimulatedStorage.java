@@ -1,5 +1,8 @@
 package org.tallystick.simulator.machine;
 
+import org.tallystick.consensus.message.Height;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +50,8 @@ public final class SimulatedStorage {
         }
     }
 
+    private static final Pattern PLACE = Pattern.compile("Partition (\\d+): the (?:stored )?batch at height (\\d+)");
+
     private final GroupContext context;
     private final World world;
     private final Seat seat;
@@ -74,6 +79,7 @@ public final class SimulatedStorage {
     private boolean needsWitness;
     private @Nullable SimulatedBucket bucket;
     private boolean hasLostADisk;
+    private boolean mayHoldTheOnlyCopy;
     /** The object store still has the rot in all that a restored backup does not rely on. */
     private boolean isBucketPartlyMended;
 
@@ -131,7 +137,7 @@ public final class SimulatedStorage {
             if (record instanceof JournalRecord.Amnesia(boolean isPresent)) {
                 onAmnesia(isPresent);
             } else if (record instanceof JournalRecord.Resumed && isBucketPartlyMended && bucket != null) {
-                // It now relies on the later objects too, and no recovery here reads what has rotted.
+                // It now relies on the later objects too.
                 bucket.mend();
                 isBucketPartlyMended = false;
             }
@@ -146,14 +152,26 @@ public final class SimulatedStorage {
     /** A read may also fail because the object store is down. That must not be taken for a loss. */
     void onFailedRead(String failure) {
         if (bucket == null || !bucket.hasBeenDown() || !failure.contains("cold history cannot be read")) {
-            onDamageFound(failure);
+            Matcher named = PLACE.matcher(failure);
+            onDamageFound(failure, named.find() && hasExpired(new Height(Integer.parseInt(named.group(1)), Long.parseLong(named.group(2)) - 1)));
         }
     }
 
+    void onDamageWaiting(List<Height> places) {
+        onDamageFound(places.toString(), places.stream().allMatch(this::hasExpired));
+    }
+
     /** An old disk or resume point has an old trim point, and the object store has deleted what has expired since. */
-    void onDamageFound(String damage) {
+    private boolean hasExpired(Height after) {
+        var record = context.messageRecord();
+        return bucket != null
+                && hasLostADisk
+                && after.height() < Math.max(record.trimmedHeights(after.partition()), record.lostTrimmedHeights(after.partition()));
+    }
+
+    private void onDamageFound(String damage, boolean hasExpired) {
         Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
-                isRotten || (bucket != null && hasLostADisk), () -> name + " found: " + damage);
+                isRotten || hasExpired, () -> name + " found: " + damage);
         world.record(Milestone.DAMAGED_HISTORY_FOUND, name);
     }
 
@@ -301,19 +319,28 @@ public final class SimulatedStorage {
                 new SimulatedDisk(power, this::freeBytes), new SimulatedIndex(power), seat.roster(), List.of());
     }
 
+    /**
+     * For runs in which every disk may be lost. Nobody could mend rot in the last copy, so there the object store's rot goes with the
+     * disk. In all other runs it stays, and a recovery must succeed from the other members.
+     */
+    public void mayComeToHoldTheOnlyCopy() {
+        mayHoldTheOnlyCopy = true;
+    }
+
     /** Like {@link #wipe}, but with or without a witness. Without one the node hears too few surveys to vote before a recovery. */
     public void loseAll() {
         force(empty(), Accident.WIPED_DISK);
-        // No recovery here reads what has rotted, so the object store's rot goes with the disk's.
-        if (bucket != null && isRotten) {
+        if (bucket != null && isRotten && mayHoldTheOnlyCopy) {
             bucket.mend();
         }
     }
 
     public void loseAllSince(Backup backup) {
         force(backup, Accident.ROLLED_BACK_DISK);
-        backup.mendBucket.run();
-        isBucketPartlyMended = isRotten;
+        if (mayHoldTheOnlyCopy) {
+            backup.mendBucket.run();
+            isBucketPartlyMended = isRotten;
+        }
     }
 
     private void force(Backup backup, Accident accident) {
