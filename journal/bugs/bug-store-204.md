@@ -11,3 +11,5 @@
 **Cost and limits.** Each call changes threads once.
 
 **Test.** `UnrulyStoreTest.anOddAnswerIsAnOutage`.
+
+**Sibling.** An answer without an end would have filled the heap. Any but an object's bytes is now refused beyond 4 MiB: `UnrulyStoreTest.soIsOneThatCouldFillTheHeap`.

@@ -11,3 +11,5 @@
 **Cost and limits.** Up to 128 threads can stay behind, each with its segment.
 
 **Test.** `UnrulyStoreTest.aCallEndsAtItsDeadline` and `closingEndsTheCallsThatWait`.
+
+**Sibling.** A peer's query that hung in the store held up its reads of the disk, and then made it rest for as long again. Such queries now wait in a line of their own: `PeerReadPoolTest`.

@@ -55,6 +55,20 @@ class UnrulyStoreTest {
     }
 
     @Test
+    void soIsOneThatCouldFillTheHeap() {
+        byte[] page = ("<ListBucketResult><IsTruncated>false</IsTruncated>" + "<Contents><Key>a/b</Key></Contents>".repeat(200_000) + "</ListBucketResult>").getBytes(StandardCharsets.UTF_8);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, page.length);
+                exchange.getResponseBody().write(page);
+            }
+        });
+        try (ObjectStore store = bucket(GuardedObjects.DEADLINE)) {
+            assertThatThrownBy(() -> store.list("a/", "a/", 10)).hasStackTraceContaining("too long");
+        }
+    }
+
+    @Test
     void aCallEndsAtItsDeadline() {
         server.createContext("/", _ -> {});
         try (ObjectStore store = bucket(Duration.ofMillis(100))) {

@@ -36,13 +36,13 @@ class ShortenedWhileIdleTest {
     ShortenedWhileIdleTest() {
         exchange.govern(new CreateTopic("topic", 1, new Retention(Retention.UNLIMITED, Retention.UNLIMITED), false, 1));
         exchange.node(0, 0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
-        exchange.runFor(70 * SECOND);
+        exchange.happensWithin(70 * SECOND, () -> false);
         assertThat(exchange.node(0, 0).height(PARTITION)).isEqualTo(2);
     }
 
     @Test
     void itIsTrimmedAtOnceIfTheVotersHaveWatchedThatTimePass() {
-        exchange.runFor(720 * SECOND);
+        exchange.happensWithin(720 * SECOND, () -> false);
 
         assertThat(isTrimmedSoonAfterTheCut()).isTrue();
     }

@@ -1,5 +1,10 @@
 package org.tallystick.cold.objects;
 
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import java.io.InputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,7 +85,8 @@ public final class S3Objects implements ObjectStore {
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(
                         all -> all.defaultProfileFile(ProfileFile.aggregator().build())
-                                .retryStrategy(retries -> retries.maxAttempts(2)))
+                                .addExecutionInterceptor(new PageLimit())
+.retryStrategy(retries -> retries.maxAttempts(2)))
                 // Some servers refuse the library's own checksums. Every object is read back anyway.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -194,5 +200,29 @@ public final class S3Objects implements ObjectStore {
     @Override
     public String toString() {
         return settings.toString();
+    }
+
+    /** The library keeps the whole of a listing or of an error on the heap, so one without an end would stop the node. */
+    private static final class PageLimit implements ExecutionInterceptor {
+        /** Several times a full listing. */
+        private static final int MAX_BYTES = 4 << 20;
+
+        @Override
+        public Optional<InputStream> modifyHttpResponseContent(Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+            if (context.request() instanceof GetObjectRequest && context.httpResponse().isSuccessful()) {
+                return context.responseBody();
+            }
+            return context.responseBody().map(body -> {
+                try (body) {
+                    byte[] page = body.readNBytes(MAX_BYTES);
+                    if (page.length == MAX_BYTES) {
+                        throw new IOException("The store's answer is too long");
+                    }
+                    return new ByteArrayInputStream(page);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.node.assembly;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,53 +24,67 @@ final class PeerReadPool {
     private final HistoryServer server;
     private final Platform platform;
     private final Worker worker;
-
-    /** The first of each stays there until it has been answered and the rest is over. */
-    private final List<Queue<HistoryQuery>> queriesByPeer = new ArrayList<>();
+    private final List<Line> lines = new ArrayList<>();
 
     PeerReadPool(int members, HistoryServer server, Platform platform) {
         this.server = server;
         this.platform = platform;
         worker = platform.worker(Platform.Job.PEER_READS);
         for (int member = 0; member < members; member++) {
-            queriesByPeer.add(new ArrayDeque<>());
+            lines.add(new Line(member, new Line(member, null)));
         }
     }
 
     /** Drops the query if the peer has too many waiting. */
-    synchronized void answer(int member, HistoryQuery query) {
-        Queue<HistoryQuery> waiting = queriesByPeer.get(member);
-        if (waiting.size() < MAX_QUERIES_PER_PEER && waiting.add(query) && waiting.size() == 1) {
-            begin(member, query);
+    void answer(int member, HistoryQuery query) {
+        lines.get(member).add(query);
+    }
+
+    /** One peer's queries. The first stays until it has been answered and the rest is over. */
+    private final class Line {
+        private final int member;
+
+        /** It takes over those that need cold history, so that a store which hangs holds up no read of the disk. Null for that line itself. */
+        private final @Nullable Line cold;
+
+        private final Queue<HistoryQuery> waiting = new ArrayDeque<>();
+
+        Line(int member, @Nullable Line cold) {
+            this.member = member;
+            this.cold = cold;
         }
-    }
 
-    private void begin(int member, HistoryQuery query) {
-        worker.execute(() -> ColdHistory.withoutWaiting(() -> read(member, query)));
-    }
-
-    /** One that needs cold history begins again on other threads, so that an object store which hangs holds up no other peer. */
-    private void read(int member, HistoryQuery query) {
-        long startMicros = platform.nowMicros();
-        boolean isOver = true;
-        try {
-            platform.peers().send(member, server.answer(query));
-        } catch (ColdReadException notOnThisThread) {
-            isOver = false;
-            Objects.requireNonNull(platform.cold()).reads().execute(() -> read(member, query));
-        } finally {
-            if (isOver) {
-                worker.after(platform.nowMicros() - startMicros, () -> endRest(member));
+        synchronized void add(HistoryQuery query) {
+            if (waiting.size() < MAX_QUERIES_PER_PEER && waiting.add(query) && waiting.size() == 1) {
+                begin(query);
             }
         }
-    }
 
-    private synchronized void endRest(int member) {
-        Queue<HistoryQuery> waiting = queriesByPeer.get(member);
-        waiting.remove();
-        HistoryQuery next = waiting.peek();
-        if (next != null) {
-            begin(member, next);
+        private void begin(HistoryQuery query) {
+            if (cold == null) {
+                Objects.requireNonNull(platform.cold()).reads().execute(() -> read(query));
+            } else {
+                worker.execute(() -> ColdHistory.withoutWaiting(() -> read(query)));
+            }
+        }
+
+        private void read(HistoryQuery query) {
+            long startMicros = platform.nowMicros();
+            try {
+                platform.peers().send(member, server.answer(query));
+            } catch (ColdReadException notOnThisThread) {
+                Objects.requireNonNull(cold).add(query);
+            } finally {
+                worker.after(platform.nowMicros() - startMicros, this::endRest);
+            }
+        }
+
+        private synchronized void endRest() {
+            waiting.remove();
+            HistoryQuery next = waiting.peek();
+            if (next != null) {
+                begin(next);
+            }
         }
     }
 }
