@@ -11,3 +11,5 @@
 **Cost and limits.** One more round of questions where the first has failed. It uses a query that earlier releases answer with no proof for a named ID, so both can be mixed.
 
 **Test.** `StoreOutageTest`.
+
+**What failed.** The row first came in a FinalSequence. Seed 32000059, with `--cold --recoveries`, showed that a false refusal has a client ask that of a named ID too. It then took every honest member for a liar. Released clients do the same, so the row comes in a message that they ignore.

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.log.SequenceEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -257,7 +258,7 @@ final class LogReader {
      * disk, so a member can vouch for a saved position while its object store is down.
      */
     @Nullable
-    FinalSequenceProof unchangedRow(int partition, PublisherId publisher) {
+    SequenceProof unchangedRow(int partition, PublisherId publisher) {
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
         if (latest == null || !mayShow(latest.batch())) {
             return null;
@@ -269,7 +270,8 @@ final class LogReader {
             return null;
         }
         return history.sequencesBefore(partition, height)
-                .map(table -> new FinalSequenceProof(table.prove(publisher.rowKey()), latest))
+                .map(table -> table.prove(publisher.rowKey()))
+.map(rows -> new SequenceProof(rows.entryOf(publisher).orElse(new SequenceEntry(publisher, 0, 0)), rows, latest))
                 .orElse(null);
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.proof.SequenceProof;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -67,9 +68,10 @@ final class QueryHandler {
                 () -> isOwn(query.publisher()) && session.mayPublish(partition),
                 isNamed,
                 (log, reach) -> {
-                    if (isNamed) {
-                        return new ToClient.FinalSequence(
-                                id, partition, log.unchangedRow(partition, query.publisher()), reach.possiblyStale());
+                    SequenceProof row = isNamed ? log.unchangedRow(partition, query.publisher()) : null;
+                    if (row != null) {
+                        // In a FinalSequence it would be a false proof of absence, to a client that a liar has told of an expiry.
+                        return new ToClient.Latest(id, partition, null, row, reach.possiblyStale());
                     }
                     boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());
                     return new ToClient.FinalSequence(

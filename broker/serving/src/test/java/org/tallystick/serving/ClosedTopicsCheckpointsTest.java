@@ -110,4 +110,16 @@ class ClosedTopicsCheckpointsTest {
         assertThat(stranger.received(ToClient.FinalSequence.class).getFirst().proof())
                 .isNotNull();
     }
+
+    /** A client would take one for a lie, since such an ID has not expired. */
+    @Test
+    void aboutANamedIdItGetsItsRowAndNoProofOfAbsence() {
+        FakeClient bank = node.connect(node.bank);
+
+        bank.ask(new ToNode.FinalSequenceQuery(1, node.bank.publisher(), SECRETS));
+        node.syncAndRun();
+
+        assertThat(bank.received(ToClient.FinalSequence.class)).isEmpty();
+        assertThat(bank.received(ToClient.Latest.class)).singleElement().extracting("expired.entry.nextSequence").isEqualTo(5L);
+    }
 }

@@ -129,14 +129,10 @@ public final class ProvenLastSlice implements Inquiry {
      * proof is not checked: a liar could as well have said that it knows no slice.
      */
     public boolean acceptRow(ToClient answer) {
-        if (!(answer instanceof ToClient.FinalSequence said) || said.proof() == null) {
+        if (!(answer instanceof ToClient.Latest said) || said.expired() == null) {
             return false;
         }
-        long next = said.proof()
-                .rows()
-                .entryOf(publisher)
-                .map(SequenceEntry::nextSequence)
-                .orElse(0L);
+        long next = said.expired().entry().nextSequence();
         if (next > nextSequence()) {
             return false;
         }
