@@ -1,8 +1,6 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.trust.EpochProof;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +25,7 @@ import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.storage.Store;
 
 /**
@@ -68,7 +67,8 @@ public final class BackupUpdate {
             return EpochProof.extend(
                     roster,
                     bucket.decisions()
-                            .filter(stored -> stored.enacted().number() >= store.localLog().enactedRecovery().number())
+                            .filter(stored -> stored.enacted().number()
+                                    >= store.localLog().enactedRecovery().number())
                             .map(Decisions::changes)
                             .orElse(List.of()));
         } catch (InvalidProofException ofAnotherBranch) {
@@ -163,9 +163,10 @@ public final class BackupUpdate {
         if (last != null
                 && last.lastHeight() > store.height(partition)
                 && last.recovery() >= store.localLog().enactedRecovery().number()) {
-            notes.accept("Cold history has partition ID " + partition + " up to height " + last.lastHeight()
-                    + ", but leads only to height " + store.height(partition)
-                    + ". Have every member run `tally recover supply`, and run it again with their files in the folder, before anybody signs.");
+            notes.accept(
+                    "Cold history has partition ID " + partition + " up to height " + last.lastHeight()
+                            + ", but leads only to height " + store.height(partition)
+                            + ". Have every member run `tally recover supply`, and run it again with their files in the folder, before anybody signs.");
         }
     }
 
@@ -173,7 +174,8 @@ public final class BackupUpdate {
     private boolean restsOnRetiredKeys(SegmentName last) throws IOException {
         try {
             SegmentDirectory directory = bucket.directoryOf(last);
-            return restsOnRetiredKeys(bucket.bodyOf(last, directory, directory.blocks().getLast()));
+            return restsOnRetiredKeys(
+                    bucket.bodyOf(last, directory, directory.blocks().getLast()));
         } catch (MalformedException damaged) {
             return false;
         }

@@ -1,10 +1,8 @@
 package org.tallystick.cold;
 
-import java.util.function.Supplier;
-import org.tallystick.ledger.roster.Roster;
-import java.util.Collections;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.MoverLane.Mover;
@@ -20,6 +19,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
 
@@ -57,7 +57,15 @@ public final class ColdHistory implements AutoCloseable {
         var counters = new ColdCounters(warnings);
         var bucket = new NodeBucket(cold, seat, counters);
         var log = new ColdLog(bucket, store, cold.settings());
-        parts = new ColdParts(store, bucket, log, new SegmentCutter(store, cold.settings()), new StartKeeper(store, bucket), new RoomReserve(bucket), cold.settings(), counters);
+        parts = new ColdParts(
+                store,
+                bucket,
+                log,
+                new SegmentCutter(store, cold.settings()),
+                new StartKeeper(store, bucket),
+                new RoomReserve(bucket),
+                cold.settings(),
+                counters);
         decisions = new DecisionKeeper(parts, seat.ordersGovernance());
         store.localLog().readOnFrom(log);
     }
@@ -114,7 +122,8 @@ public final class ColdHistory implements AutoCloseable {
      *
      * @param isCatchingUp a log that is behind has an old trim point, and would take what has expired since for lost
      */
-    public List<Chore> chores(Supplier<Roster> rosters, LongSupplier scrubBytesPerSecond, BooleanSupplier isCatchingUp) {
+    public List<Chore> chores(
+            Supplier<Roster> rosters, LongSupplier scrubBytesPerSecond, BooleanSupplier isCatchingUp) {
         var audit = new ColdAudit(parts, partition -> moverOf(partition).uploader());
         var scrub = new ColdScrub(parts, audit);
         var attempts = new ArrayList<Attempt>();
@@ -140,7 +149,8 @@ public final class ColdHistory implements AutoCloseable {
         var survey = new ColdSurvey(parts);
         return Collections.nCopies(
                 MoverLane.LANES,
-                restingAfterFailures((_, _) -> !isCatchingUp.getAsBoolean() && survey.step() ? 0 : LONGEST_REST_MILLIS));
+                restingAfterFailures(
+                        (_, _) -> !isCatchingUp.getAsBoolean() && survey.step() ? 0 : LONGEST_REST_MILLIS));
     }
 
     private static Chore restingAfterFailures(Attempt attempt) {

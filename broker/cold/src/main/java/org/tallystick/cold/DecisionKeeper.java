@@ -1,12 +1,10 @@
 package org.tallystick.cold;
 
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
-import org.tallystick.ledger.governance.RecoveryBases;
-import java.io.IOException;
-import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.storage.history.LocalLog;
 
 /**
  * Stores what a recovery needs beside the segments, as soon as it changes: the {@link Decisions}, and in group 0 the governance log,

@@ -1,10 +1,10 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.governance.RecoveryBases;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.trust.EpochProof;
 
 /**

@@ -1,8 +1,8 @@
 package org.tallystick.cold;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +23,6 @@ import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Seat;
@@ -112,8 +111,7 @@ final class NodeBucket {
 
     CertifiedRange bodyOf(SegmentName name, SegmentDirectory directory, SegmentDirectory.Entry block)
             throws IOException {
-        return directory.bodyOf(
-                block, ByteBuffer.wrap(blockBytes(name, block.bodyPosition(), block.bodyBytes())));
+        return directory.bodyOf(block, ByteBuffer.wrap(blockBytes(name, block.bodyPosition(), block.bodyBytes())));
     }
 
     private byte[] part(SegmentName name, int from, int length) throws IOException {

@@ -1,33 +1,16 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.trust.EpochProof;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.tallystick.cold.segment.SegmentDirectory;
 import org.tallystick.cold.segment.SegmentName;
-import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.consensus.durable.Journal;
-import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.RecoveryBases;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.LogStart;
-import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
 
 /**
@@ -49,7 +32,8 @@ public final class StrandedHistory {
     public List<QuorumProof> ends() throws IOException {
         var ends = new ArrayList<QuorumProof>();
         for (int partition : bucket.partitions()) {
-            for (SegmentName name : bucket.namesFrom(partition, store.height(partition) + 1, BackupUpdate.MAX_SEGMENTS).reversed()) {
+            for (SegmentName name : bucket.namesFrom(partition, store.height(partition) + 1, BackupUpdate.MAX_SEGMENTS)
+                    .reversed()) {
                 CertifiedRange last = provenBlock(name, name.lastHeight()).orElse(null);
                 if (last != null) {
                     ends.add(last.certificate());
@@ -62,11 +46,15 @@ public final class StrandedHistory {
 
     /** Proven batches that begin just above that height. */
     public Optional<CertifiedRange> after(int partition, long height) throws IOException {
-        for (SegmentName name : ColdLog.holding(bucket.namesFrom(partition, height + 1, NodeBucket.MAX_CANDIDATES), height + 1)) {
+        for (SegmentName name :
+                ColdLog.holding(bucket.namesFrom(partition, height + 1, NodeBucket.MAX_CANDIDATES), height + 1)) {
             CertifiedRange block = provenBlock(name, height + 1).orElse(null);
             if (block != null) {
                 return Optional.of(new CertifiedRange(
-                        block.batches().stream().filter(batch -> batch.height() > height).toList(), block.certificate()));
+                        block.batches().stream()
+                                .filter(batch -> batch.height() > height)
+                                .toList(),
+                        block.certificate()));
             }
         }
         return Optional.empty();
@@ -79,7 +67,8 @@ public final class StrandedHistory {
                 if (block.last().height() >= height) {
                     CertifiedRange range = bucket.bodyOf(name, directory, block);
                     verifier.verify(range);
-                    return Optional.of(range).filter(_ -> !store.localLog().enactedRecovery().givesUp(range.certificate()));
+                    return Optional.of(range)
+                            .filter(_ -> !store.localLog().enactedRecovery().givesUp(range.certificate()));
                 }
             }
         } catch (MalformedException | InvalidProofException ofNoUse) {

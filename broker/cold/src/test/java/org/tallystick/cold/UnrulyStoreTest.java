@@ -56,7 +56,9 @@ class UnrulyStoreTest {
 
     @Test
     void soIsOneThatCouldFillTheHeap() {
-        byte[] page = ("<ListBucketResult><IsTruncated>false</IsTruncated>" + "<Contents><Key>a/b</Key></Contents>".repeat(200_000) + "</ListBucketResult>").getBytes(StandardCharsets.UTF_8);
+        byte[] page = ("<ListBucketResult><IsTruncated>false</IsTruncated>"
+                        + "<Contents><Key>a/b</Key></Contents>".repeat(200_000) + "</ListBucketResult>")
+                .getBytes(StandardCharsets.UTF_8);
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.sendResponseHeaders(200, page.length);

@@ -1,31 +1,19 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.log.Checkpoint;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.MemoryExchange.Node;
-import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.message.Envelope;
-import org.tallystick.consensus.message.Heartbeat;
-import org.tallystick.consensus.message.HistoryQuery;
-import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.SetRetention;
-import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.proof.CertifiedRange;
 
 /** A topic that keeps all for ever has been idle for twelve minutes, or so its clocks say. Its retention is then cut to nine. */
 class ShortenedWhileIdleTest {
@@ -59,10 +47,12 @@ class ShortenedWhileIdleTest {
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(cut));
         exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
         for (int voter = 1; voter < 5; voter++) {
-            exchange.govern(MotionVote.sign(exchange.roster.exchange(), exchange.authorityOf(voter), motion.digest(), voter, true));
+            exchange.govern(MotionVote.sign(
+                    exchange.roster.exchange(), exchange.authorityOf(voter), motion.digest(), voter, true));
         }
         return exchange.happensWithin(20 * SECOND, () -> {
-            Checkpoint last = exchange.node(0, 0).log(PARTITION).getLast().last().checkpoint();
+            Checkpoint last =
+                    exchange.node(0, 0).log(PARTITION).getLast().last().checkpoint();
             return last != null && last.start().height() > 0;
         });
     }

@@ -1,7 +1,5 @@
 package org.tallystick.consensus;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -11,6 +9,8 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;

@@ -136,7 +136,8 @@ public record NodeConfig(
     }
 
     private static NodeConfig parse(Path file, JsonSection in) {
-        Roster roster = RosterStore.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"), parseMarkFolder(in), in.path("keys"));
+        Roster roster = RosterStore.latestOf(
+                RosterFile.readSigned(in.path("roster")), in.path("data"), parseMarkFolder(in), in.path("keys"));
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
         if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
             throw in.wrong(

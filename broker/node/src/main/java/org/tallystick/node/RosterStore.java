@@ -1,14 +1,14 @@
 package org.tallystick.node;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
@@ -54,7 +54,9 @@ final class RosterStore {
     /** They outlast the data folder. Under an old roster, a rebuilt node would believe thieves of retired keys (P2, P7). */
     static List<Path> copiesOf(Roster roster, Path markFolder, Path keyFile) {
         String name = roster.exchange().toString().substring(0, 16) + ".roster";
-        return Stream.of(markFolder.resolve(name), keyFile.toAbsolutePath().normalize().resolveSibling(name))
+        return Stream.of(
+                        markFolder.resolve(name),
+                        keyFile.toAbsolutePath().normalize().resolveSibling(name))
                 .distinct()
                 .toList();
     }

@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.log.SequenceEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -271,7 +271,8 @@ final class LogReader {
         }
         return history.sequencesBefore(partition, height)
                 .map(table -> table.prove(publisher.rowKey()))
-.map(rows -> new SequenceProof(rows.entryOf(publisher).orElse(new SequenceEntry(publisher, 0, 0)), rows, latest))
+                .map(rows -> new SequenceProof(
+                        rows.entryOf(publisher).orElse(new SequenceEntry(publisher, 0, 0)), rows, latest))
                 .orElse(null);
     }
 

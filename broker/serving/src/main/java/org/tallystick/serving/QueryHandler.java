@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.proof.SequenceProof;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +12,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
@@ -70,7 +70,8 @@ final class QueryHandler {
                 (log, reach) -> {
                     SequenceProof row = isNamed ? log.unchangedRow(partition, query.publisher()) : null;
                     if (row != null) {
-                        // In a FinalSequence it would be a false proof of absence, to a client that a liar has told of an expiry.
+                        // In a FinalSequence it would be a false proof of absence, to a client that a liar has told of
+                        // an expiry.
                         return new ToClient.Latest(id, partition, null, row, reach.possiblyStale());
                     }
                     boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());

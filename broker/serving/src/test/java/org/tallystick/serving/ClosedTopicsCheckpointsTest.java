@@ -120,6 +120,9 @@ class ClosedTopicsCheckpointsTest {
         node.syncAndRun();
 
         assertThat(bank.received(ToClient.FinalSequence.class)).isEmpty();
-        assertThat(bank.received(ToClient.Latest.class)).singleElement().extracting("expired.entry.nextSequence").isEqualTo(5L);
+        assertThat(bank.received(ToClient.Latest.class))
+                .singleElement()
+                .extracting("expired.entry.nextSequence")
+                .isEqualTo(5L);
     }
 }

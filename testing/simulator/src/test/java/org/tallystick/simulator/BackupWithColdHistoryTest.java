@@ -220,8 +220,9 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         exchange.runFor(3 * CHECKPOINT_MICROS);
         rotateKeysOf(NORTH_PORT, SOUTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK);
         exchange.runFor(SECOND);
-        assertThat(all).allMatch(machine -> Objects.requireNonNull(machine.storage().bucket()).segments().stream()
-                .anyMatch(name -> name.partition() == partition && name.holds(machine.height(partition))));
+        assertThat(all)
+                .allMatch(machine -> Objects.requireNonNull(machine.storage().bucket()).segments().stream()
+                        .anyMatch(name -> name.partition() == partition && name.holds(machine.height(partition))));
         List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), sent.size()));
 
         recoverFromBackups(restored);

@@ -22,7 +22,7 @@ import org.tallystick.ledger.proof.LogStart;
 
 /**
  * What a partition's next checkpoint is computed from. It is a function of the batches alone, so every replica expects
- * the same checkpoint, and a leader can only choose to make it {@link #wary}. The replica and the store each keep one.
+ * the same checkpoint, and a leader can only choose to make it {@link #under}. The replica and the store each keep one.
  */
 public final class LogSummary implements Encodable {
     /** See {@link #prefetch}. */
@@ -334,7 +334,10 @@ public final class LogSummary implements Encodable {
     /** How many marks that checkpoint trims. */
     private int trimmedMarks(long timeMillis, Retention retention, Ageing.Trust trust) {
         return expiredMarks(
-                timeMillis - doubtMillis(timeMillis, retention), gapUntil(timeMillis, retention).under(trust), retention, trust == Ageing.Trust.WARY);
+                timeMillis - doubtMillis(timeMillis, retention),
+                gapUntil(timeMillis, retention).under(trust),
+                retention,
+                trust == Ageing.Trust.WARY);
     }
 
     private void onMarksChanged() {
@@ -485,7 +488,8 @@ public final class LogSummary implements Encodable {
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         Snapshot here = snapshotAt(head, sequences);
-        return new Checkpoint(here, startAfter(trimmedMarks(timeMillis, retention, Ageing.Trust.USUAL), here), retention, removal);
+        return new Checkpoint(
+                here, startAfter(trimmedMarks(timeMillis, retention, Ageing.Trust.USUAL), here), retention, removal);
     }
 
     /** That checkpoint with the trim of so much trust. */

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.health;
 
-import org.tallystick.ledger.log.Retention;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Retention;
 
 /** What this replica knows of one other node under one key. The next key gets a new one, so keep none from one turn to the next. */
 public final class Peer {

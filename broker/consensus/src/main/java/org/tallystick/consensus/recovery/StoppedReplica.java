@@ -1,19 +1,16 @@
 package org.tallystick.consensus.recovery;
 
-import java.util.Collections;
-import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.tallystick.ledger.log.BatchHeader;
-import org.tallystick.ledger.proof.Leaf;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Anchors;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -34,11 +31,13 @@ import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.GroupTree;
@@ -125,7 +124,7 @@ public final class StoppedReplica {
                 .map(this::claimOf)
                 .toList();
         var unreadable = new TreeMap<>(stranded);
-partitions.stream()
+        partitions.stream()
                 .filter(stored -> damage.containsKey(stored.partition()))
                 .flatMap(stored -> Stream.ofNullable(stored.lock()))
                 .forEach(lock -> unreadable.putIfAbsent(lock.leaf().partition(), lock));
@@ -142,7 +141,7 @@ partitions.stream()
                         seat.ordersGovernance()
                                 ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance))
                                 : 0,
- List.copyOf(unreadable.values()))
+                        List.copyOf(unreadable.values()))
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 
@@ -240,7 +239,8 @@ partitions.stream()
             while (height < end.leaf().height() && !damage.containsKey(partition)) {
                 CertifiedRange next = spares.after(partition, height).orElse(null);
                 if (next == null) {
-                    damage.put(partition, new DamagedHistoryException("Cold history lacks height " + (height + 1), null));
+                    damage.put(
+                            partition, new DamagedHistoryException("Cold history lacks height " + (height + 1), null));
                 } else {
                     out.accept(new SuppliedRange(null, next));
                     height = next.last().height();
@@ -249,7 +249,8 @@ partitions.stream()
         });
     }
 
-    private void supplyOne(RecoveredPartition stored, RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
+    private void supplyOne(
+            RecoveredPartition stored, RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
         int partition = stored.partition();
         long floor = reports.floorHeight(partition);
         long end = history.height(partition);

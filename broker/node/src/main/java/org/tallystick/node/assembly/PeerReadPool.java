@@ -1,11 +1,11 @@
 package org.tallystick.node.assembly;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdHistory;
 import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.env.ColdReadException;

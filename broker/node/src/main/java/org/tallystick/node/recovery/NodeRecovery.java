@@ -1,26 +1,23 @@
 package org.tallystick.node.recovery;
 
-import org.tallystick.config.RosterFile;
-import org.tallystick.cold.StrandedHistory;
-import org.tallystick.cold.BackupUpdate;
-import java.io.UncheckedIOException;
-import java.util.Collection;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.tallystick.ledger.proof.CertifiedHeader;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.roster.Roster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.BackupUpdate;
 import org.tallystick.cold.ColdStore;
+import org.tallystick.cold.StrandedHistory;
 import org.tallystick.config.ConfigException;
+import org.tallystick.config.RosterFile;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -33,7 +30,10 @@ import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.FirstStart;
 import org.tallystick.node.NodeConfig;
@@ -107,7 +107,9 @@ public final class NodeRecovery {
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
-            requireNoDamage(replica, "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
+            requireNoDamage(
+                    replica,
+                    "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
                     "Then send the report to every member all the same, and run `tally recover supply` when `sign` asks for it.");
             return new Reported(
                     signed.report().digest(),
@@ -121,12 +123,18 @@ public final class NodeRecovery {
      * Returns the size of the file.
      */
     public long supply(Collection<ShownReceipt> receipts) throws IOException {
-        boolean hasCold = config.cold() != null && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered()));
+        boolean hasCold =
+                config.cold() != null && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered()));
         return onStoppedNode(hasCold, (replica, inCold) -> {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
                 int number = folder.statedReportOf(seat.member()).orElseThrow().number();
-                return writeSupply(replica, RecoveryFolder.Kind.governanceIn(seat.groupId()), number, replica::supplyGovernance, List.of());
+                return writeSupply(
+                        replica,
+                        RecoveryFolder.Kind.governanceIn(seat.groupId()),
+                        number,
+                        replica::supplyGovernance,
+                        List.of());
             }
             int number = numberToSupplyFor(replica.status());
             if (number == 0) {
@@ -144,13 +152,22 @@ public final class NodeRecovery {
                                 + ". Copy all members' reports there first.");
             }
             List<CertifiedHeader> besideReceipts = receipts.stream()
-                    .flatMap(receipt -> Stream.of(receipt.batch().header(), receipt.checkpoint().header()))
+                    .flatMap(receipt -> Stream.of(
+                            receipt.batch().header(), receipt.checkpoint().header()))
                     .filter(header -> header.group() == seat.groupId())
                     .distinct()
                     .flatMap(header -> replica.headerBeside(header).stream())
                     .toList();
-            return writeSupply(replica, RecoveryFolder.Kind.BATCHES, number,
-                    out -> replica.supply(planner, (partition, height) -> inCold.after(partition, height).or(() -> suppliedAfter(partition, height, planner)), out), besideReceipts);
+            return writeSupply(
+                    replica,
+                    RecoveryFolder.Kind.BATCHES,
+                    number,
+                    out -> replica.supply(
+                            planner,
+                            (partition, height) ->
+                                    inCold.after(partition, height).or(() -> suppliedAfter(partition, height, planner)),
+                            out),
+                    besideReceipts);
         });
     }
 
@@ -167,14 +184,26 @@ public final class NodeRecovery {
         return Math.max(stated, status.isHalted() ? status.reportedFor() : 0);
     }
 
-    private long writeSupply(StoppedReplica replica, RecoveryFolder.Kind kind, int number,
-            Consumer<Consumer<SuppliedRange>> ranges, List<CertifiedHeader> headers) throws IOException {
+    private long writeSupply(
+            StoppedReplica replica,
+            RecoveryFolder.Kind kind,
+            int number,
+            Consumer<Consumer<SuppliedRange>> ranges,
+            List<CertifiedHeader> headers)
+            throws IOException {
         Path file = new SupplyFile(folder, seat.member(), kind)
-                .write(seat.roster().exchange(), number, config.keys().signing(), out -> {
-                    ranges.accept(out);
-                    return replica.damage().isEmpty();
-                }, headers);
-        requireNoDamage(replica, file + " is incomplete. It has all but the partitions named above, and those up to their damage.",
+                .write(
+                        seat.roster().exchange(),
+                        number,
+                        config.keys().signing(),
+                        out -> {
+                            ranges.accept(out);
+                            return replica.damage().isEmpty();
+                        },
+                        headers);
+        requireNoDamage(
+                replica,
+                file + " is incomplete. It has all but the partitions named above, and those up to their damage.",
                 "Then send the file to every member all the same, and ask them all to supply. Run this again with their files in the"
                         + " folder, since those may bridge the damage. What nobody supplies is lost.");
         return Files.size(file);
@@ -185,11 +214,15 @@ public final class NodeRecovery {
         var found = new ArrayList<CertifiedRange>();
         try {
             for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
-                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).read(next -> {
-                    if (found.isEmpty()) {
-                        planner.provenAfter(partition, height, next).ifPresent(found::add);
-                    }
-                }, _ -> {});
+                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
+                        .read(
+                                next -> {
+                                    if (found.isEmpty()) {
+                                        planner.provenAfter(partition, height, next)
+                                                .ifPresent(found::add);
+                                    }
+                                },
+                                _ -> {});
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -199,8 +232,9 @@ public final class NodeRecovery {
 
     /** Damage fails the command, so that nobody overlooks it, but only once all that is intact has been written. */
     private void requireNoDamage(StoppedReplica replica, String outcome, String nextSteps) {
-        replica.damage().forEach((partition, damage) ->
-                notes.accept("Partition ID " + partition + " is used only up to its damage. " + firstLineOf(damage)));
+        replica.damage()
+                .forEach((partition, damage) -> notes.accept(
+                        "Partition ID " + partition + " is used only up to its damage. " + firstLineOf(damage)));
         if (!replica.damage().isEmpty()) {
             throw new ConfigException(outcome + indexAdvice() + " " + nextSteps);
         }
@@ -259,7 +293,8 @@ public final class NodeRecovery {
             for (RecoveryImport.Pass pass : into.passes()) {
                 for (RecoveryFolder.Kind kind : supplies) {
                     for (int member : folder.membersWith(kind)) {
-                        new SupplyFile(folder, member, kind).read(pass::addSupplied, _ -> {})
+                        new SupplyFile(folder, member, kind)
+                                .read(pass::addSupplied, _ -> {})
                                 .ifPresent(problems::add);
                     }
                 }
@@ -284,7 +319,8 @@ public final class NodeRecovery {
             if (!hasCold || cold == null) {
                 return step.takeOn(replica, (_, _) -> Optional.empty());
             }
-            StrandedHistory stranded = cold.updateOf(store, journalOf(store), seat, notes).stranded();
+            StrandedHistory stranded =
+                    cold.updateOf(store, journalOf(store), seat, notes).stranded();
             stranded.ends().forEach(replica::addStranded);
             return step.takeOn(replica, (partition, height) -> {
                 try {
@@ -325,9 +361,11 @@ public final class NodeRecovery {
             Path file = Files.createDirectories(folder.path()).resolve("roster-of-epoch-" + stored.epoch() + ".json");
             RosterFile own = RosterFile.readDraft(config.rosterFile());
             new RosterFile(own.roster().mergedWith(stored), own.signatures()).write(file);
-            throw new ConfigException("Nothing was done. This node's roster is of epoch " + seat.roster().epoch()
-                    + ", and its cold history proves a later one, which is now in " + file
-                    + ". Every member puts that in place of its own and its nodes' roster files. Then run this command again.");
+            throw new ConfigException(
+                    "Nothing was done. This node's roster is of epoch "
+                            + seat.roster().epoch()
+                            + ", and its cold history proves a later one, which is now in " + file
+                            + ". Every member puts that in place of its own and its nodes' roster files. Then run this command again.");
         }
     }
 

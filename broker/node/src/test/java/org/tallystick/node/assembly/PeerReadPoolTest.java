@@ -1,19 +1,20 @@
 package org.tallystick.node.assembly;
 
-import org.tallystick.node.work.Worker;
-import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.message.Height;
-import org.tallystick.consensus.catchup.HistoryServer;
-import org.tallystick.consensus.message.HistoryQuery;
-import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.consensus.env.ColdReadException;
-import org.tallystick.consensus.durable.History;
-import java.util.function.BiFunction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
-import java.lang.reflect.Proxy;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.catchup.HistoryServer;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.env.ColdReadException;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.node.work.Worker;
 
 class PeerReadPoolTest {
     private static final int COLD_PARTITION = 1;
@@ -48,6 +49,8 @@ class PeerReadPoolTest {
 
     private static <T> T fake(Class<T> type, BiFunction<String, Object[], Object> answer) {
         return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> answer.apply(method.getName(), arguments)));
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (_, method, arguments) -> answer.apply(method.getName(), arguments)));
     }
 }

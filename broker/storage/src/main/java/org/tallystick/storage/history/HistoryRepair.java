@@ -46,7 +46,8 @@ public final class HistoryRepair {
             long start = storeState.bounds(partition).start().height();
             if (lastKnown <= start) {
                 blocks.damage.remove(place, lastKnown);
-                // A hole is listed by its first height alone, and may go on beyond the trim point. The next repair shows whether it does.
+                // A hole is listed by its first height alone, and may go on beyond the trim point. The next repair
+                // shows whether it does.
                 if (blocks.nextOnDisk(partition, start) > start + 1) {
                     blocks.damage.merge(new Height(partition, start - 1), start + 1, Math::max);
                 }

@@ -1,11 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tallystick.node.local.LocalNode;
-import java.util.stream.IntStream;
-import org.tallystick.node.NodeConfig;
-import java.util.stream.Stream;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,11 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.LocalColdStores;
+import org.tallystick.node.local.LocalNode;
 
 /** Follows "A lost change of the roster" in docs/guides/recovery.md. Every backup is from before a change of one node's keys. */
 @Timeout(900)
@@ -89,7 +89,11 @@ class BackToTheEpochOfTheBackupsTest {
 
             Files.move(exchange.files.dataFolder(0), folder.resolve("lost"));
 
-            assertThat(NodeConfig.read(exchange.files.configFile(0)).seat().roster().epoch()).isEqualTo(1);
+            assertThat(NodeConfig.read(exchange.files.configFile(0))
+                            .seat()
+                            .roster()
+                            .epoch())
+                    .isEqualTo(1);
         }
     }
 
@@ -101,43 +105,63 @@ class BackToTheEpochOfTheBackupsTest {
             LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 1, "segmentKib", 64));
             exchange.nodes.startAll();
             exchange.tally("topic create releases --partitions 1").succeeded();
-            List<String> sent = IntStream.range(0, 5).mapToObj(part -> "part-" + part + "-" + "x".repeat(70_000)).toList();
+            List<String> sent = IntStream.range(0, 5)
+                    .mapToObj(part -> "part-" + part + "-" + "x".repeat(70_000))
+                    .toList();
             for (String message : sent) {
                 exchange.start("publish releases").type(message + "\n").finish().succeeded();
-                exchange.nodes.await(0, "one of four whose stores have it", _ -> segmentsWith(message).size() == SmallExchange.MEMBERS);
+                exchange.nodes.await(
+                        0,
+                        "one of four whose stores have it",
+                        _ -> segmentsWith(message).size() == SmallExchange.MEMBERS);
             }
             exchange.nodes.nodes().forEach(LocalNode::wipe);
             for (int member = 0; member < SmallExchange.MEMBERS; member++) {
                 Files.delete(segmentsWith(sent.get(member)).get(member));
             }
-            List<String> nodes = IntStream.range(0, SmallExchange.MEMBERS).mapToObj(member -> exchange.files.configFile(member) + " recovery-1").toList();
+            List<String> nodes = IntStream.range(0, SmallExchange.MEMBERS)
+                    .mapToObj(member -> exchange.files.configFile(member) + " recovery-1")
+                    .toList();
 
-            nodes.forEach(node -> exchange.tally("recover report " + node + " --number 1").succeeded());
+            nodes.forEach(node ->
+                    exchange.tally("recover report " + node + " --number 1").succeeded());
             exchange.as(0, "recover sign recovery-1").failedSaying("has not supplied");
             nodes.forEach(node -> exchange.tally("recover supply " + node));
             nodes.forEach(node -> exchange.tally("recover supply " + node).succeeded());
             signAndEnact(exchange, 1);
 
-            assertThat(exchange.tally("subscribe releases --from-beginning --max 5").lines()).isEqualTo(sent);
+            assertThat(exchange.tally("subscribe releases --from-beginning --max 5")
+                            .lines())
+                    .isEqualTo(sent);
         }
     }
 
     /** In the order of the members' folders. */
     private List<Path> segmentsWith(String message) {
-        return TallyProcess.start(folder, Map.of(), List.of("grep", "-rls", "--include=*-*-*-*-*-*", message.substring(0, 20), "."))
-                .finish().lines().stream().sorted().map(folder::resolve).toList();
+        return TallyProcess.start(
+                        folder,
+                        Map.of(),
+                        List.of("grep", "-rls", "--include=*-*-*-*-*-*", message.substring(0, 20), "."))
+                .finish()
+                .lines()
+                .stream()
+                .sorted()
+                .map(folder::resolve)
+                .toList();
     }
 
     private Path rosterFromColdHistory(SmallExchange exchange) throws IOException {
         Files.copy(folder.resolve("founding.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
         exchange.nodes.node(0).wipe();
-        exchange.tally("recover report " + exchange.files.configFile(0) + " recovery-1 --number 1").failedSaying("roster-of-epoch-1.json");
+        exchange.tally("recover report " + exchange.files.configFile(0) + " recovery-1 --number 1")
+                .failedSaying("roster-of-epoch-1.json");
         return folder.resolve("recovery-1/roster-of-epoch-1.json");
     }
 
     private void deleteKeptRosters() throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
-            for (Path kept : files.filter(file -> file.toString().endsWith(".roster")).toList()) {
+            for (Path kept :
+                    files.filter(file -> file.toString().endsWith(".roster")).toList()) {
                 Files.delete(kept);
             }
         }

@@ -1,20 +1,20 @@
 package org.tallystick.simulator.machine;
 
-import org.tallystick.consensus.message.Height;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.ColdSettings;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
@@ -153,7 +153,11 @@ public final class SimulatedStorage {
     void onFailedRead(String failure) {
         if (bucket == null || !bucket.hasBeenDown() || !failure.contains("cold history cannot be read")) {
             Matcher named = PLACE.matcher(failure);
-            onDamageFound(failure, named.find() && hasExpired(new Height(Integer.parseInt(named.group(1)), Long.parseLong(named.group(2)) - 1)));
+            onDamageFound(
+                    failure,
+                    named.find()
+                            && hasExpired(
+                                    new Height(Integer.parseInt(named.group(1)), Long.parseLong(named.group(2)) - 1)));
         }
     }
 
@@ -166,12 +170,13 @@ public final class SimulatedStorage {
         var record = context.messageRecord();
         return bucket != null
                 && hasLostADisk
-                && after.height() < Math.max(record.trimmedHeights(after.partition()), record.lostTrimmedHeights(after.partition()));
+                && after.height()
+                        < Math.max(
+                                record.trimmedHeights(after.partition()), record.lostTrimmedHeights(after.partition()));
     }
 
     private void onDamageFound(String damage, boolean hasExpired) {
-        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
-                isRotten || hasExpired, () -> name + " found: " + damage);
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten || hasExpired, () -> name + " found: " + damage);
         world.record(Milestone.DAMAGED_HISTORY_FOUND, name);
     }
 

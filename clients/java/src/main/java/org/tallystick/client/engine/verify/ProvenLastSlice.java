@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
