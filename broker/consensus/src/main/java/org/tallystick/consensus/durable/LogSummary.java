@@ -22,7 +22,7 @@ import org.tallystick.ledger.proof.LogStart;
 
 /**
  * What a partition's next checkpoint is computed from. It is a function of the batches alone, so every replica expects
- * the same checkpoint, and a leader can only choose to make it {@link #under}. The replica and the store each keep one.
+ * the same checkpoint, and a leader can only choose its {@link Ageing.Trust}. The replica and the store each keep one.
  */
 public final class LogSummary implements Encodable {
     /** See {@link #prefetch}. */
