@@ -364,6 +364,11 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-hist-201](bug-hist-201.md) | HIST-201: a standby whose clock was ahead logged records twice |
 | [bug-gw-206](bug-gw-206.md) | GW-206: a replaced gateway woke and logged stale records |
 | [bug-gw-210](bug-gw-210.md) | GW-210: a standby that was cut off held up new clients |
+| [bug-gw-402](bug-gw-402.md) | GW-402: kafkajs stays with a frozen gateway |
+| [bug-kc-25](bug-kc-25.md) | KC-25: one wide range could retire an app's registers for ever |
+| [bug-kc-12](bug-kc-12.md) | KC-12: one user's requests could exhaust the gateway's heap |
+| [bug-kc-16](bug-kc-16.md) | KC-16: a partition could briefly have two owners |
+| [bug-gw-401](bug-gw-401.md) | GW-401: aiokafka's consumers stayed with a holder that was cut off |
 | [bug-conn-402](bug-conn-402.md) | CONN-402: without a quorum, readers that asked a standby failed |
 | [bug-conn-401](bug-conn-401.md) | CONN-401: a cluster of gateways refused plain batches with no fault |
 | [bug-ops-206](bug-ops-206.md) | OPS-206: a gateway that came back from the upgrade with a new profile doubled records |

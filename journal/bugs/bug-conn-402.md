@@ -4,8 +4,8 @@
 
 **Cause.** Without a quorum only the holder gave counts of partitions. Not every client asks again after `LEADER_NOT_AVAILABLE`.
 
-**Fix.** A standby answers too, unless a peer has seen a later growth.
+**Fix.** A standby answers too, unless a peer has seen a later growth. Each gateway keeps the list of all topics from its last look, and answers from that in an outage. kafka-python had shown the closed connection of [SPEC-6](bug-spec-6.md) as an empty list.
 
-**Cost.** While the holder's claim is confirmed and group 0 does not answer the standby, that still refuses a topic which it has never looked up. It could not tell [a cut](bug-gw-210.md) from an outage.
+**Cost.** While the holder's claim is confirmed and group 0 does not answer the standby, that still refuses a topic which it has not yet seen. It could not tell [a cut](bug-gw-210.md) from an outage.
 
-**Test.** `TopicsAsToldTest.soDoesTheStandby`.
+**Test.** `TopicsAsToldTest.soDoesTheStandby` and `itGivesThoseThatItHasSeen`.

@@ -13,3 +13,11 @@ Two simpler fixes were rejected. To note the time of a refresh when it succeeds 
 **Cost.** Metadata takes a round trip to the members, which requests share, and each app asks once more every 2 s. Without a quorum it takes up to 0.4 s more in a cluster. A gateway that hears from neither group 0 nor a peer cannot tell a growth from an outage of that group, in which readers and the other groups must go on. It gives the count that it last saw, as a native client uses it. [No record is lost](bug-gw-202.md) by that.
 
 **Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`.
+
+## Seed 201006
+
+In one run of seven members on e5fc271fd, group 0 halted 9 s after a growth. librdkafka's producers failed 293 records as being for an unknown partition, and 3,341 more after the recovery. None was logged.
+
+This bug is the likely cause, by reading. A gateway that nobody had asked since the growth could not refresh its copy in the outage, and gave the old count. librdkafka then fails the records of the partitions that seem to be gone. After a failure it raises its epoch, and after a recovery [each new epoch's batches fail](bug-new-kafka-70.md) in another group's partitions.
+
+That is not proven. The same three steps on e5fc271fd failed no Kafka record in one further run. The whole seed on the fixed code failed none for an unknown partition, but there the growth came after the recovery. It failed 20 with the unknown outcome of NEW-KAFKA-70.

@@ -14,4 +14,6 @@ So any batch could be the one that is logged under a lost run.
 **What was weighed.** Nothing was built. To end the doubt after kafkajs's longest default pause would double a retry of an app that has set a longer one, or that was frozen. To search the partition for the batch needs the right to read, and misses a slice that a liar still holds.
 A recovery from before the gateway held its claim cannot have lost a successor, and need not count. But only a write of the claim shows that there has been no other since, so the first use of the marks would have to wait for one.
 
-**Test.** `LostRunsTest#soDoesAProducerThatNeverRaisesItsEpoch`, which is marked as expected to fail.
+**What was fixed.** [The search](bug-new-kafka-70.md#the-search) now serves these producers too, and compares their records without the timestamps. That takes 24 bytes more for each record found. They still fail where there is no search, where records without a key may have moved, and once they repeat a record that the search has found.
+
+**Test.** `RecoveredTopicTest#aProducerWithoutANameGoesOnTooAndARetryThatIsStampedAnewIsNotDoubled` shows the fix. What is left has `LostRunsTest#soDoesAProducerThatNeverRaisesItsEpoch`, which is marked as expected to fail.

@@ -54,8 +54,8 @@ A run that has logged 16 batches therefore keeps its ID for good, and the claim 
 
 **A further reading found a seventh.** The search began 16 minutes before the retry arrived. After a longer outage, a producer with no limit on its retries would have had a batch doubled that used to fail. The claim now carries the time to go back from.
 
-**What is left.** Batches fail as before if another group holds the topic, if the app may not read it, if it has trimmed part of that time, or if the search takes over a minute or a sixteenth of the heap. With 2 GiB that is 1.7 million records in all.
-They also fail if the gateway was replaced while a logged batch was unacknowledged, under a run that does not keep its ID. kafkajs is not searched for, since its retries have other timestamps.
+**What is left.** Batches fail as before if another group holds the topic, if the app may not read it, if it has trimmed part of that time, or if the search takes over a minute or a sixteenth of the heap. With 2 GiB that is 1.3 million records in all.
+They also fail if the gateway was replaced while a logged batch was unacknowledged, under a run that does not keep its ID.
 
 **Tests.** `RecoveredTopicTest`. The second row is in `RecoveryGateTest`, because restoring whole folders cannot bring one partition's branch back and keep the claim's.
 

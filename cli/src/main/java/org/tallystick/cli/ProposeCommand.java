@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Register;
 import org.tallystick.config.MemberFile;
 import org.tallystick.config.PublicFiles;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -255,6 +256,11 @@ final class ProposeCommand {
                     @Nullable
                     String owner,
             @Mixin ProposalOptions proposal) {
+        if (last != null && first < last && last >= Register.FIRST_INSTANCE && first < 2L * Register.FIRST_INSTANCE) {
+            throw new CommandException(
+                    "Nothing was proposed. That range would end the app's saved positions and gateways for ever. End it below "
+                            + Register.FIRST_INSTANCE + ", or retire those instances one by one.");
+        }
         proposal.propose((_, member) ->
                 List.of(new RetirePublishers(owner == null ? member : owner, app, first, last == null ? first : last)));
     }

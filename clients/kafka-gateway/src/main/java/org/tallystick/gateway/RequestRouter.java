@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.admin.ClusterMetadata;
 import org.tallystick.gateway.admin.PartitionAdmin;
 import org.tallystick.gateway.admin.TopicAdmin;
@@ -128,11 +130,16 @@ final class RequestRouter implements RequestHandler {
             case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _ ->
                 CompletableFuture.failedFuture(TopicAdmin.needsAProposal());
             default ->
-                shared.coordinator.answer(
-                        request,
-                        software,
-                        new GroupCoordinator.Caller(
-                                Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory, connection));
+                shared.coordinator
+                        .answer(
+                                request,
+                                software,
+                                new GroupCoordinator.Caller(
+                                        Objects.requireNonNullElse(header.clientId(), ""),
+                                        clientHost,
+                                        memory,
+                                        connection))
+                        .whenComplete((_, error) -> hangUpIfMisdirected(software, error));
         };
     }
 
@@ -147,8 +154,9 @@ final class RequestRouter implements RequestHandler {
                 .confirm()
                 .thenCompose(isConfirmed -> clusterFor(software, request)
                         .thenCompose(shown -> mayCount(isConfirmed, shown, request)
-                                .thenCompose(mayCount ->
-                                        mayCount ? withCounts(shown, request) : withoutCounts(shown, request))))
+                                .thenCompose(mayCount -> mayCount
+                                        ? withCounts(shown, request, isConfirmed)
+                                        : withoutCounts(shown, request))))
                 .whenComplete((_, error) -> {
                     if (error != null && request.isAllTopics()) {
                         // Such an answer has no place for an error, and would say that there are no topics.
@@ -169,16 +177,18 @@ final class RequestRouter implements RequestHandler {
      */
     private boolean knowsEnough(ClusterMetadata shown, MetadataRequest request) {
         KnownTopics topics = shared.app.topics();
-        boolean needsNoSearch = !request.isAllTopics()
-                && request.data().topics().stream().allMatch(asked -> asked.name() != null && topics.has(asked.name()));
+        boolean needsNoSearch = request.isAllTopics()
+                ? !topics.lastSeen(shared.app::lists).isEmpty()
+                : request.data().topics().stream().allMatch(asked -> asked.name() != null && topics.has(asked.name()));
         return !peers.sights().isAnyBeyond(topics.sight())
                 && (needsNoSearch || !peers.isServing(shown.leadersAddress()));
     }
 
-    private CompletableFuture<MetadataResponseData> withCounts(ClusterMetadata shown, MetadataRequest request) {
+    private CompletableFuture<MetadataResponseData> withCounts(
+            ClusterMetadata shown, MetadataRequest request, boolean isConfirmed) {
         return shared.newTopics
                 .createMissing(request, memory.user())
-                .thenCompose(_ -> shown.metadata(shared.app, request))
+                .thenCompose(_ -> shown.metadata(shared.app, request, isConfirmed))
                 .thenApply(this::inTheClientsOrder);
     }
 
@@ -210,6 +220,15 @@ final class RequestRouter implements RequestHandler {
                 && !metadata.isAllTopics()
                 && !metadata.data().topics().isEmpty();
         return namesTopics ? peers.others() : peers.listed();
+    }
+
+    /** P8: to a client without a name every coordinator is broker 0, and aiokafka keeps its connection to that when the address changes. */
+    private void hangUpIfMisdirected(ClientSoftware software, @Nullable Throwable error) {
+        if (software == ClientSoftware.UNNAMED
+                && error != null
+                && KafkaErrors.causeOf(error) instanceof NotCoordinatorException) {
+            inflow.hangUp();
+        }
     }
 
     /** P2: should the claim come here meanwhile, the batches behind this one would overtake it. So the connection takes no more. */

@@ -16,11 +16,15 @@ final class InTheSimulator implements InvocationInterceptor {
             Invocation<@Nullable Void> invocation, ReflectiveInvocationContext<Method> test, ExtensionContext context)
             throws Exception {
         invocation.skip();
-        Class<?> copy = LOADER.loadClass(test.getTargetClass().getName());
-        try (var _ = (AutoCloseable) context.getRequiredTestInstance();
-                var story = (AutoCloseable) ReflectionSupport.newInstance(copy)) {
-            ReflectionSupport.invokeMethod(
-                    copy.getDeclaredMethod(test.getExecutable().getName()), story);
+        try (var _ = (AutoCloseable) context.getRequiredTestInstance()) {
+            run(test.getTargetClass(), test.getExecutable().getName());
+        }
+    }
+
+    static void run(Class<?> storyClass, String method) throws Exception {
+        Class<?> copy = LOADER.loadClass(storyClass.getName());
+        try (var story = (AutoCloseable) ReflectionSupport.newInstance(copy)) {
+            ReflectionSupport.invokeMethod(copy.getDeclaredMethod(method), story);
         }
     }
 }

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -100,6 +102,30 @@ class TopicsAsToldTest extends GatewayStory {
         pass(Duration.ofSeconds(45));
 
         assertThat(answer).as("its connection is closed").isCompletedExceptionally();
+    }
+
+    @Test
+    void itGivesThoseThatItHasSeen() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 2, Duration.ofDays(1));
+        pass(Duration.ofSeconds(9));
+        gateway.cutOff();
+
+        assertThat(told(askForAllTopics(gateway)).partitions()).hasSize(2);
+        assertThat(told(askAboutTheTopic(gateway)).partitions()).hasSize(2);
+    }
+
+    @Test
+    void aClientWithoutANameLosesItsConnectionToAGatewayThatDoesNotRunItsGroup() {
+        startGateway(0);
+        var link = new KafkaLink(startGateway(1), ClientSoftware.UNNAMED);
+
+        HeartbeatResponseData answer =
+                await(link.ask(new HeartbeatRequestData().setGroupId("billing"), 1, 60 * World.SECOND));
+        pass(Duration.ofSeconds(1));
+
+        assertThat(answer.errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+        assertThat(link.isClosed()).isTrue();
     }
 
     private static CompletableFuture<ApiMessage> askForAllTopics(SimulatedGateway gateway) {

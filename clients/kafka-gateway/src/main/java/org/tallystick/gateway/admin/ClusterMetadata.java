@@ -74,12 +74,22 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
         return new Node(id, gateway.host(), gateway.port());
     }
 
-    public CompletableFuture<MetadataResponseData> metadata(GatewayApp app, MetadataRequest request) {
-        CompletableFuture<List<MetadataResponseTopic>> topics = request.isAllTopics()
+    /** kafka-python shows any failure to make the list as an empty one. */
+    private static CompletableFuture<List<Topic>> allTopicsOf(GatewayApp app, boolean hasQuorum) {
+        List<Topic> lastSeen = hasQuorum ? List.of() : app.topics().lastSeen(app::lists);
+        return lastSeen.isEmpty()
                 ? app.client()
                         .listTopics()
-                        .thenApply(all -> all.topics().stream()
-                                .filter(app::lists)
+                        .thenApply(
+                                all -> all.topics().stream().filter(app::lists).toList())
+                : CompletableFuture.completedFuture(lastSeen);
+    }
+
+    public CompletableFuture<MetadataResponseData> metadata(
+            GatewayApp app, MetadataRequest request, boolean hasQuorum) {
+        CompletableFuture<List<MetadataResponseTopic>> topics = request.isAllTopics()
+                ? allTopicsOf(app, hasQuorum)
+                        .thenApply(all -> all.stream()
                                 .map(topic ->
                                         describe(topic.name(), app.topics().atLeastAsKnown(topic)))
                                 .toList())

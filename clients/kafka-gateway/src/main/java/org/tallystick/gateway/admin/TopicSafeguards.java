@@ -38,7 +38,8 @@ final class TopicSafeguards {
     /** Frameworks copy what they read into changelogs and dead letters, whose topics they create before they have read anything. */
     private static CompletableFuture<CreateTopic> encryptIfItReadsSecrets(CreateTopic command, GatewayApp app) {
         return app.client().listTopics().thenApply(all -> {
-            if (all.topics().stream().anyMatch(topic -> topic.name().equals(command.name()))) {
+            // An encrypted one may lack its first key after a crash, and the same command adds that.
+            if (all.topics().stream().anyMatch(topic -> topic.name().equals(command.name()) && !topic.isEncrypted())) {
                 return command;
             }
             if (all.possiblyStale()) {
@@ -48,7 +49,9 @@ final class TopicSafeguards {
                 return command;
             }
             AppSet readers = command.readers();
-            if (readers != null && !readers.isWithin(AppSet.of(app.member()))) {
+            if (readers != null
+                    && !readers.isWithin(AppSet.of(app.member()))
+                    && all.topics().stream().noneMatch(topic -> topic.name().equals(command.name()))) {
                 // Those readers may have no keys.
                 throw new PolicyViolationException(
                         app.name() + " can read encrypted topics, and every member could see what it copies into '"

@@ -34,7 +34,7 @@ public final class HandoverLog {
     /** An entry is kept until its time has passed, or this many have followed it. What must last longer is appended again. */
     public static final int MAX_ENTRIES = 200_000;
 
-    /** P4: Connect and MirrorMaker retry without end. So the newest entries, as many as a takeover reads in one round, are kept for this long after their time. */
+    /** P4: Connect and MirrorMaker retry without end. So the newest entries, as many as a takeover reads in two rounds, are kept for this long after their time. */
     public static final Duration SPARED_FOR = Duration.ofDays(1);
 
     /** The values that every write repeats. With the most entries that a write can have, they still fit the register. */
@@ -56,6 +56,10 @@ public final class HandoverLog {
     }
 
     private static final int ENTRIES_PER_PAGE = 200;
+
+    /** A page also ends at so many that are past their time, or each write of a quiet app would repeat a day's. */
+    private static final int SPARED_ENTRIES_PER_PAGE = 4;
+
     private static final int MAX_ENTRIES_PER_WRITE = 2000;
     private static final int MAX_ENTRY_BYTES_PER_WRITE = 600 * Limits.KIB;
 
@@ -217,14 +221,17 @@ public final class HandoverLog {
     private List<Page> keptOf(List<Page> all) {
         return IntStream.range(0, all.size())
                 .filter(index -> all.get(index).keepUntilMillis
-                        >= passedMillis - (index < all.size() - PAGES_AT_ONCE ? 0 : SPARED_FOR.toMillis()))
+                        >= passedMillis - (index < all.size() - 2 * PAGES_AT_ONCE ? 0 : SPARED_FOR.toMillis()))
                 .mapToObj(all::get)
                 .toList();
     }
 
     /** What {@link #encode} returned last is certified at this offset. */
     void onWritten(long offset) {
-        if (newest.size() >= ENTRIES_PER_PAGE) {
+        long spared = newest.stream()
+                .filter(entry -> entry.keepUntilMillis < passedMillis)
+                .count();
+        if (newest.size() >= ENTRIES_PER_PAGE || spared >= SPARED_ENTRIES_PER_PAGE) {
             pages.add(new Page(
                     offset,
                     newest.stream().mapToLong(Entry::keepUntilMillis).max().orElseThrow()));

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -168,12 +169,23 @@ public final class GroupCoordinator {
     /** Completes once the next gateway would wait for just the consumers that the groups have now. It writes only after a change. */
     private CompletableFuture<Void> storeConsumers() {
         var out = new ByteWriter();
-        Stream.concat(
-                        awaited.values().stream().flatMap(AwaitedConsumers::traces),
-                        groups.values().stream().flatMap(ConsumerGroup::traces))
-                .limit(MAX_TRACES)
-                .forEach(out::put);
+        traces().limit(MAX_TRACES).forEach(out::put);
         return claim.handover().setNote(Note.CONSUMERS, out.toArray());
+    }
+
+    private Stream<ConsumerTrace> traces() {
+        return Stream.concat(
+                awaited.values().stream().flatMap(AwaitedConsumers::traces),
+                groups.values().stream().flatMap(ConsumerGroup::traces));
+    }
+
+    /** The next gateway would give away the partitions of a consumer that the claim does not list. */
+    private boolean canList(JoinGroupRequestData join) {
+        long group = ConsumerTrace.hashOf(join.groupId());
+        long id = ConsumerTrace.hashOf(Objects.requireNonNullElse(join.groupInstanceId(), join.memberId()));
+        return traces().count() < MAX_TRACES
+                || traces().anyMatch(
+                                listed -> listed.group() == group && (listed.id() == id || listed.instanceId() == id));
     }
 
     private <T> CompletableFuture<T> onceStored(T answer) {
@@ -294,6 +306,10 @@ public final class GroupCoordinator {
         }
         inherit();
         return switch (request.data()) {
+            case JoinGroupRequestData join
+            when !canList(join) ->
+                CompletableFuture.completedFuture(
+                        new JoinGroupResponseData().setErrorCode(Errors.GROUP_MAX_SIZE_REACHED.code()));
             case JoinGroupRequestData join ->
                 group(join.groupId()).join(join, request.version(), caller, offeredIds, now());
             // This answer gives the consumer its partitions.

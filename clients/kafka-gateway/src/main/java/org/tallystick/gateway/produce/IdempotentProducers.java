@@ -148,10 +148,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
 
     /** P4: the error is final, or a producer that tries for ever would have its batch logged once the doubt has passed. */
     private Topic unlessInDoubt(IncomingBatch batch, Topic topic) {
-        boolean mayHaveMoved = batch.sender() == ClientSoftware.UNNAMED
-                && topic.partitionCount() > 1
-                && batch.contents().stream().anyMatch(content -> content.key() == null);
-        if (mayHaveMoved && claim.mayHaveLostMarksOf(batch.producerId(), idle)) {
+        if (batch.mayHaveMovedIn(topic) && claim.mayHaveLostMarksOf(batch.producerId(), idle)) {
             throw DoubtedBatches.unknownOutcome();
         }
         return topic;

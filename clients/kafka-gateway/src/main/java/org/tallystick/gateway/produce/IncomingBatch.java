@@ -28,6 +28,7 @@ import org.tallystick.client.model.Header;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.UnpackingAllowance;
 import org.tallystick.gateway.wire.VerifiedHeaders;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 
 /**
@@ -210,6 +211,13 @@ record IncomingBatch(
     private static IncomingBatch refused(DefaultRecordBatch batch, ClientSoftware sender, ApiException why) {
         return new IncomingBatch(
                 producerOf(batch), batch.producerEpoch(), batch.baseSequence(), List.of(), 0, sender, why);
+    }
+
+    /** kafkajs deals records without a key out anew at each try. */
+    boolean mayHaveMovedIn(Topic topic) {
+        return sender == ClientSoftware.UNNAMED
+                && topic.partitionCount() > 1
+                && contents.stream().anyMatch(content -> content.key() == null);
     }
 
     private static long producerOf(DefaultRecordBatch batch) {

@@ -10,7 +10,7 @@ import org.tallystick.client.model.Content;
 /** The hashes of what an app's idempotent producers have in a stretch of one partition, under whichever runs. */
 final class LoggedRecords {
     /** At most, with the room that the tables keep free. */
-    static final int BYTES_PER_RECORD = 80;
+    static final int BYTES_PER_RECORD = 104;
 
     /** What lies under one publisher ID. */
     private static final class Numbers {
@@ -25,6 +25,7 @@ final class LoggedRecords {
     void add(SharedIds.Id id, long sequence, Content content) {
         long hash = PlacedRecords.hashOf(content);
         anywhere.add(hash);
+        anywhere.add(PlacedRecords.withoutStamp(hash));
         Numbers numbers = byId.computeIfAbsent(id, _ -> new Numbers());
         numbers.hashes.put(sequence, hash);
         numbers.nextSequence = sequence + 1;
@@ -40,8 +41,8 @@ final class LoggedRecords {
         Numbers numbers = byId.get(records.id());
         return numbers != null
                 && IntStream.range(0, countUsedNumbers(records))
-                        .anyMatch(index -> numbers.hashes.get(records.firstSequence() + index)
-                                != records.hashes().get(index));
+                        .anyMatch(index -> !records.mayHaveBeenLoggedAs(
+                                index, numbers.hashes.get(records.firstSequence() + index)));
     }
 
     int countUsedNumbers(PlacedRecords records) {

@@ -402,11 +402,11 @@ final class ProducerState {
         }
     }
 
-    /** A client that gives no name may change a batch's timestamps and partition between tries, so no search would find it. */
+    /** A search covers one partition, so it would miss a try in another. */
     private Optional<LoggedRecords> searchedFor(DoubtedBatches inDoubt, IncomingBatch batch) {
         RecoveredLogs logs = stored.recoveredLogs();
         if (inDoubt.isBeyondSearch
-                || batch.sender() == ClientSoftware.UNNAMED
+                || batch.mayHaveMovedIn(Objects.requireNonNull(lastTopic))
                 || !logs.canSearchFor(producerId, Objects.requireNonNull(lastTopic), partition.partition())) {
             return Optional.empty();
         }
@@ -433,7 +433,8 @@ final class ProducerState {
         if (inDoubt == null) {
             return pinned.send();
         }
-        var placed = PlacedRecords.of(run.id, pinned.firstSequence(), pinned.contents());
+        var asSent = PlacedRecords.of(run.id, pinned.firstSequence(), pinned.contents());
+        PlacedRecords placed = batch.sender() == ClientSoftware.UNNAMED ? asSent.withAnyStamps() : asSent;
         boolean mayBeAnothers = inDoubt.doubt.hasLostHolder() && run.mayHaveEndedUnseen();
         if (searchedFor(inDoubt, batch)
                 .filter(logged -> !logged.wouldBeDoubledBy(placed) && !logged.conflictsWith(placed))

@@ -20,6 +20,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -51,11 +52,14 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
     /** A few bytes name a topic or a partition, and become several objects. Records are charged when they are unpacked. */
     private static final int GROWTH_WHEN_PARSED = 32;
 
+    /** Its objects, against its bytes on the wire. */
+    private static final int GROWTH_OF_AN_ANSWER = 4;
+
     private record Unread(ByteBuffer frame, long beganAtNanos) {}
 
     private static final class OpenRequest {
         final RequestHeader header;
-        final long bytes;
+        long bytes;
         final boolean wantsAnswer;
 
         @Nullable
@@ -280,7 +284,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                     header.apiKey() + " version " + header.apiVersion() + " is not supported");
         }
         AbstractRequest request = AbstractRequest.parseRequest(
-                        header.apiKey(), header.apiVersion(), new ByteBufferAccessor(frame))
+                        header.apiKey(),
+                        header.apiVersion(),
+                        header.apiKey() == ApiKeys.PRODUCE
+                                ? new BoundedProduceReader(frame)
+                                : new ByteBufferAccessor(frame))
                 .request;
         OpenRequest openRequest = expect(
                 new OpenRequest(header, bytes, !(request instanceof ProduceRequest produce && produce.acks() == 0)));
@@ -367,8 +375,20 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                 closeIfFailed(produced);
             }
             work();
+            chargeIfWaiting(openRequest);
         } catch (RuntimeException e) {
             drop(e);
+        }
+    }
+
+    /** Short requests can have long answers, which pile up behind one that waits. A fetch's records have been charged as they were read. */
+    private void chargeIfWaiting(OpenRequest request) {
+        if (request.answer != null && request.header.apiKey() != ApiKeys.FETCH && unanswered.contains(request)) {
+            long bytes = (long) GROWTH_OF_AN_ANSWER
+                    * request.answer.size(new ObjectSerializationCache(), request.header.apiVersion());
+            charge(bytes);
+            request.bytes += bytes;
+            unansweredBytes += bytes;
         }
     }
 

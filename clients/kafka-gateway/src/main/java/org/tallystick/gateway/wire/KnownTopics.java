@@ -6,10 +6,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.ChainHead;
 
 /**
  * The topics that one app's clients have named. The client library keeps a topic as it first found it, while the members may grow it,
@@ -29,6 +32,9 @@ public final class KnownTopics {
      */
     public record Sight(long grownAtHeight, OptionalLong confirmedAtNanos) {}
 
+    /** Those that are not deleted, for an outage in which no member can be asked. */
+    private record AllTopics(@Nullable ChainHead head, Map<String, Topic> byName) {}
+
     private final TallyClient client;
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
 
@@ -36,6 +42,7 @@ public final class KnownTopics {
     private final Map<String, CompletableFuture<Boolean>> firstConfirmations = new ConcurrentHashMap<>();
 
     private volatile Sight sight = new Sight(0, OptionalLong.empty());
+    private volatile AllTopics lastSeen = new AllTopics(null, Map.of());
     private boolean isLooking;
 
     /** Completes with the look after the one that is under way. Null if nobody waits for that. */
@@ -54,7 +61,17 @@ public final class KnownTopics {
     }
 
     public boolean has(String name) {
-        return firstConfirmations.containsKey(name);
+        return firstConfirmations.containsKey(name) || lastSeen.byName.containsKey(name);
+    }
+
+    /** As of the last look that any member has answered. */
+    public List<Topic> lastSeen(Predicate<Topic> isWanted) {
+        return lastSeen.byName.values().stream().filter(isWanted).toList();
+    }
+
+    private CompletableFuture<Topic> firstCopyOf(String name) {
+        Topic seen = isInOutage ? lastSeen.byName.get(name) : null;
+        return seen == null ? client.topic(name) : CompletableFuture.completedFuture(seen);
     }
 
     public boolean isKnownToExist(String name) {
@@ -64,7 +81,7 @@ public final class KnownTopics {
 
     CompletableFuture<Topic> find(String name) {
         CompletableFuture<Boolean> known = firstConfirmations.get(name);
-        return (known != null ? known : client.topic(name).thenCompose(this::add)).thenApply(_ -> byName.get(name));
+        return (known != null ? known : firstCopyOf(name).thenCompose(this::add)).thenApply(_ -> byName.get(name));
     }
 
     private CompletableFuture<Boolean> add(Topic found) {
@@ -151,6 +168,7 @@ public final class KnownTopics {
         return client.governance().read(this::copiesIn).thenCompose(read -> {
             if (!read.possiblyStale()) {
                 read.value().topics.forEach(topic -> byName.put(topic.name(), topic));
+                lastSeen = read.value().all;
                 sight = new Sight(read.value().grownAtHeight, OptionalLong.of(beganAtNanos));
                 return CompletableFuture.completedFuture(true);
             }
@@ -158,19 +176,30 @@ public final class KnownTopics {
             return client.governance().readProven(this::copiesIn).thenApply(copies -> {
                 copies.topics.forEach(
                         copy -> byName.merge(copy.name(), copy, (known, _) -> unlessSmaller(copy, known)));
+                lastSeen = copies.all;
                 sight = new Sight(Math.max(sight.grownAtHeight, copies.grownAtHeight), sight.confirmedAtNanos);
                 return false;
             });
         });
     }
 
-    private record Copies(List<Topic> topics, long grownAtHeight) {}
+    private record Copies(List<Topic> topics, long grownAtHeight, AllTopics all) {}
+
+    private AllTopics allIn(Catalog catalog) {
+        AllTopics known = lastSeen;
+        return catalog.head().equals(known.head)
+                ? known
+                : new AllTopics(
+                        catalog.head(),
+                        catalog.topics().stream().collect(Collectors.toMap(Topic::name, topic -> topic)));
+    }
 
     private Copies copiesIn(Catalog catalog) {
         return new Copies(
                 byName.keySet().stream()
                         .flatMap(name -> catalog.everCreated(name).stream())
                         .toList(),
-                catalog.placements().lastGrowthUpTo(catalog.head().height()));
+                catalog.placements().lastGrowthUpTo(catalog.head().height()),
+                allIn(catalog));
     }
 }

@@ -3,6 +3,7 @@ package org.tallystick.gateway.claim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -117,5 +118,23 @@ class HandoverLogTest {
         assertThat(second.takeInherited())
                 .map(entry -> ByteBuffer.wrap(entry).getInt())
                 .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
+    }
+
+    @Test
+    void aQuietAppsWritesStaySmallThoughADaysEntriesReachTheSuccessor() {
+        var writes = new ArrayList<byte[]>();
+        var log = new HandoverLog(
+                offset -> CompletableFuture.completedFuture(Optional.of(writes.get((int) offset))), () -> {});
+        for (int minute = 0; minute < 24 * 60; minute += 15) {
+            log.forgetUpTo(Duration.ofMinutes(minute).toMillis());
+            var _ = log.append(new byte[100], Duration.ofMinutes(minute + 45L).toMillis());
+            writes.add(log.encode());
+            log.onWritten(writes.size() - 1);
+        }
+
+        log.restore(writes.getLast(), Runnable::run).join();
+
+        assertThat(writes).allMatch(write -> write.length < 2 * Limits.KIB);
+        assertThat(log.takeInherited()).hasSize(96);
     }
 }

@@ -111,6 +111,7 @@ class PublisherBudgetsTest {
 
             tally("credential revoke widget" + as(CUSTOMS)).succeeded();
             awaitFullestPercent(50);
+            tally("propose retire-publishers desk 0 9999999999" + as(CUSTOMS)).failedSaying("saved positions");
             tally("propose retire-publishers desk 7" + as(CUSTOMS)).succeeded();
             awaitFullestPercent(33);
             exchange.killAll();

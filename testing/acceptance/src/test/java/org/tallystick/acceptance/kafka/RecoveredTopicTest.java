@@ -20,9 +20,12 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -227,6 +230,43 @@ class RecoveredTopicTest {
                             .withPartition(0)
                             .withTimestamp(1))
                     .join();
+        }
+    }
+
+    @Test
+    void aProducerWithoutANameGoesOnTooAndARetryThatIsStampedAnewIsNotDoubled() throws Exception {
+        assertThat(produceWithAKey(7, 0, "a", 1)).isEqualTo("0");
+        PublisherId held = rig.log("orders").getFirst().publisher();
+        gateway.close();
+        try (TallyClient client = TallyClient.connect(app, ClientOptions.DEFAULT);
+                Publisher lostRun = client.newPublisher(
+                        PublisherOptions.DEFAULT.withId(held.instance() + 1, held.expiresAtMillis()))) {
+            lostRun.send(OutgoingMessage.ofText("orders", "b")
+                            .withKey(new byte[1])
+                            .withPartition(0)
+                            .withTimestamp(1))
+                    .join();
+        }
+        backUp(rig);
+        restoreAndRecover(rig, 1);
+        startGateway();
+
+        assertThat(produceWithAKey(8, 0, "b", System.currentTimeMillis())).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produceWithAKey(7, 1, "c", 2)).isEqualTo("2");
+        assertThat(rig.log("orders")).map(Message::text).containsExactly("a", "b", "c");
+    }
+
+    private String produceWithAKey(long producer, int sequence, String value, long stampMillis) throws IOException {
+        try (var client = new RawKafkaClient(port)) {
+            return client.produceUntilSettled(
+                    "orders",
+                    0,
+                    MemoryRecords.withIdempotentRecords(
+                            Compression.NONE,
+                            producer,
+                            (short) 0,
+                            sequence,
+                            new SimpleRecord(stampMillis, new byte[1], Utils.utf8(value))));
         }
     }
 

@@ -1,0 +1,146 @@
+package org.tallystick.gateway.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.simulator.world.SimulatedMembers;
+
+/** What one connection can make the gateway hold. */
+class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
+    private final UserShares shares = new UserShares();
+    private final List<CompletableFuture<ApiMessage>> answers = new ArrayList<>();
+    private final EmbeddedChannel channel = new EmbeddedChannel() {
+        @Override
+        protected SocketAddress remoteAddress0() {
+            return InetSocketAddress.createUnresolved("client", 1);
+        }
+    };
+
+    @BeforeEach
+    void connect() {
+        var members = SimulatedMembers.of(4);
+        SimulatedMembers.App app = members.app(0, "desk");
+        var profile = new ClientProfile(members.roster(), app.keys(), app.credential(), 0);
+        var connection = new KafkaConnection(
+                channel, new Login(new LoginPolicy.Open(profile), Runnable::run, this), shares, this);
+        channel.pipeline().addLast(new RequestDecoder(connection), connection);
+    }
+
+    @Test
+    void aProduceRequestFullOfTopicsIsNotParsed() {
+        assertThatTopicsAreNotParsed(n -> Integer.toHexString(n * 0x9E3779B9));
+    }
+
+    @Test
+    void norIsOneFullOfTheSameTopic() {
+        assertThatTopicsAreNotParsed(_ -> "");
+    }
+
+    private void assertThatTopicsAreNotParsed(IntFunction<String> nameOf) {
+        int topics = 500_000;
+        // No transaction, then acks and the timeout.
+        ByteBuffer body = ByteBuffer.allocate(16 * topics)
+                .putShort((short) -1)
+                .putShort((short) 1)
+                .putInt(1000)
+                .putInt(topics);
+        IntStream.range(0, topics)
+                .mapToObj(nameOf)
+                .forEach(name -> body.putShort((short) name.length())
+                        .put(Utils.utf8(name))
+                        .putInt(0));
+
+        send(ApiKeys.PRODUCE, 3, body.flip());
+
+        assertThat(answers).isEmpty();
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void anAnswerIsChargedWhileItWaitsBehindAnother() {
+        long freeAtFirst = shares.freeBytes();
+        send(ApiKeys.METADATA, 1, ByteBuffer.allocate(Integer.BYTES));
+        send(ApiKeys.METADATA, 1, ByteBuffer.allocate(Integer.BYTES));
+        var large = new MetadataResponseData();
+        large.topics()
+                .add(new MetadataResponseTopic()
+                        .setPartitions(Collections.nCopies(100_000, new MetadataResponsePartition())));
+
+        answers.getLast().complete(large);
+        channel.runPendingTasks();
+        assertThat(shares.freeBytes()).isLessThan(freeAtFirst - Limits.MIB);
+
+        answers.getFirst().complete(new MetadataResponseData());
+        channel.runPendingTasks();
+        assertThat(shares.freeBytes()).isEqualTo(freeAtFirst);
+    }
+
+    private void send(ApiKeys api, int version, ByteBuffer body) {
+        var header = Unpooled.buffer()
+                .writeShort(api.id)
+                .writeShort(version)
+                .writeInt(0)
+                .writeShort(0);
+        channel.writeInbound(Unpooled.wrappedBuffer(
+                Unpooled.copyInt(header.readableBytes() + body.remaining()), header, Unpooled.wrappedBuffer(body)));
+    }
+
+    @Override
+    public CompletableFuture<ApiMessage> answer(
+            RequestHeader header, AbstractRequest request, ClientSoftware software, long beganAtNanos) {
+        answers.add(new CompletableFuture<>());
+        return answers.getLast();
+    }
+
+    @Override
+    public RequestHandler open(
+            ClientProfile profile,
+            MemoryShare memory,
+            ScheduledExecutorService thread,
+            String clientHost,
+            ConnectionHandle connection,
+            Inflow inflow) {
+        return this;
+    }
+
+    @Override
+    public ApiMessage recheck(ApiMessage answer) {
+        return answer;
+    }
+
+    @Override
+    public CompletableFuture<Void> admit(ClientProfile profile) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public ProbeReport report() {
+        throw new UnsupportedOperationException();
+    }
+}
