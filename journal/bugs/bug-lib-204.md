@@ -6,7 +6,7 @@
 
 **Cause.** It excused each partition's first gap.
 
-**Fix.** It asks where each partition starts when it begins, and excuses only a gap up to there. A group that has positions in the topic is excused nothing.
+**Fix.** It asks how far each partition has come when it begins, and excuses only a gap up to there, before the first message ([LIB-508](bug-lib-508.md)). A group that has positions in the topic is excused nothing.
 
 **What else was considered.** `Start.earliest()`. It would drop the line that tells what had expired, and hide the gap of a group whose positions have expired.
 

@@ -9,11 +9,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.GroupSubscriber;
@@ -74,8 +72,7 @@ final class SubscribeCommand implements Callable<Integer> {
                     "If a message of an encrypted topic cannot be opened, say so on stderr, go on, and exit 1 at the end. Default: stop there.")
     private boolean skipsUnreadable;
 
-    /** For a reader that begins now with --from-beginning, the first offset that each partition still keeps. */
-    private final Map<TopicPartition, CompletableFuture<Long>> firstKept = new HashMap<>();
+    private final StartingGaps startingGaps = new StartingGaps();
 
     private final Set<TopicPartition> warnedOf = ConcurrentHashMap.newKeySet();
 
@@ -157,11 +154,11 @@ final class SubscribeCommand implements Callable<Integer> {
             for (int index = 0; index < topic.partitionCount(); index++) {
                 var name = new TopicPartition(topicName, index);
                 if (partition == null || partition == index) {
-                    firstKept.put(
+                    startingGaps.expect(
                             name,
                             client.spanOfOffsets(name)
                                     .handle((span, error) ->
-                                            error == null ? span.start().nextOffset() : 0));
+                                            error == null ? span.end().nextOffset() : 0));
                 }
             }
         }
@@ -237,6 +234,7 @@ final class SubscribeCommand implements Callable<Integer> {
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
             for (Message message : taken) {
                 write(message, out, isTerminal);
+                startingGaps.onMessageOf(message.topicPartition());
                 printed++;
             }
             out.flush();
@@ -298,9 +296,9 @@ final class SubscribeCommand implements Callable<Integer> {
                 System.err.println("Gap: " + gap);
                 // Whoever asks for the first message that is still kept has not missed those before it.
                 // But where a position has expired, so may messages that the group never read.
-                CompletableFuture<Long> first = firstKept.get(gap.topicPartition());
-                boolean isBeforeTheStart =
-                        first != null && gap.toOffset() <= first.join() && !warnedOf.contains(gap.topicPartition());
+
+                boolean isBeforeTheStart = startingGaps.includes(gap.topicPartition(), gap.toOffset())
+                        && !warnedOf.contains(gap.topicPartition());
                 if (firstMissed == null && !isBeforeTheStart) {
                     firstMissed = gap;
                 }
