@@ -69,7 +69,7 @@ public final class BackupUpdate {
                     bucket.decisions()
                             .filter(stored -> stored.enacted().number()
                                     >= store.localLog().enactedRecovery().number())
-                            .map(Decisions::changes)
+                            .map(StoredDecisions::changes)
                             .orElse(List.of()));
         } catch (InvalidProofException ofAnotherBranch) {
             return roster;
@@ -102,7 +102,7 @@ public final class BackupUpdate {
 
     /** Adds all that the store holds beyond the folder's logs, unless a recovery has given it up (P1). It too is run again after a crash. */
     public void addWhatFollows(JournalRecord.RecoveryStatus status) throws IOException {
-        RecoveryBases enacted = bucket.decisions().map(Decisions::enacted).orElse(RecoveryBases.NONE);
+        RecoveryBases enacted = bucket.decisions().map(StoredDecisions::enacted).orElse(RecoveryBases.NONE);
         if (enacted.number() > status.enacted().number()) {
             journal.appendAndSync(List.of(
                     new JournalRecord.Amnesia(true),

@@ -7,14 +7,14 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
 
 /**
- * Stores what a recovery needs beside the segments, as soon as it changes: the {@link Decisions}, and in group 0 the governance log,
+ * Stores what a recovery needs beside the segments, as soon as it changes: the {@link StoredDecisions}, and in group 0 the governance log,
  * without which the segments would be of no topic (P1). See {@link BackupUpdate}. One thread at a time uses it.
  */
 final class DecisionKeeper {
     private final ColdParts parts;
     private final GovernanceCopy governance;
     private final boolean ordersGovernance;
-    private @Nullable Decisions kept;
+    private @Nullable StoredDecisions kept;
     private long keptGovernance;
     private long readAgainAtMillis;
 
@@ -32,7 +32,7 @@ final class DecisionKeeper {
             kept = null;
             keptGovernance = 0;
         }
-        var own = new Decisions(parts.store().localLog().enactedRecovery(), EpochProof.chainOf(roster));
+        var own = new StoredDecisions(parts.store().localLog().enactedRecovery(), EpochProof.chainOf(roster));
         if (kept == null || !kept.reaches(own)) {
             if (!isStored(own)) {
                 parts.bucket().putDecisions(own);
@@ -52,7 +52,7 @@ final class DecisionKeeper {
         return Math.min(ColdHistory.LONGEST_REST_MILLIS, parts.settings().uploadMillis() / 2);
     }
 
-    private boolean isStored(Decisions own) throws IOException {
+    private boolean isStored(StoredDecisions own) throws IOException {
         return parts.bucket().decisions().filter(stored -> stored.reaches(own)).isPresent();
     }
 }

@@ -212,12 +212,12 @@ final class NodeBucket {
         return partitions;
     }
 
-    void putDecisions(Decisions decisions) throws IOException {
+    void putDecisions(StoredDecisions decisions) throws IOException {
         store(decisionsKey(), seal.close(decisionsKey(), decisions.encode()));
     }
 
-    Optional<Decisions> decisions() throws IOException {
-        return sealed(Catalog.GOVERNANCE_PARTITION, "the object of decisions", decisionsKey(), Decisions::read);
+    Optional<StoredDecisions> decisions() throws IOException {
+        return sealed(Catalog.GOVERNANCE_PARTITION, "the object of decisions", decisionsKey(), StoredDecisions::read);
     }
 
     void putGovernance(CertifiedRange range) throws IOException {

@@ -13,16 +13,16 @@ import org.tallystick.ledger.trust.EpochProof;
  * @param enacted the last recovery that the node knew, which tells the segments of a branch that was given up from the others
  * @param changes from the founding roster to the node's latest
  */
-record Decisions(RecoveryBases enacted, List<EpochProof> changes) implements Encodable {
+record StoredDecisions(RecoveryBases enacted, List<EpochProof> changes) implements Encodable {
     /** A node that is being rebuilt knows less than its store does. A later recovery may have gone back to an earlier roster. */
-    boolean reaches(Decisions other) {
+    boolean reaches(StoredDecisions other) {
         return enacted.number() == other.enacted.number()
                 ? changes.size() >= other.changes.size()
                 : enacted.number() > other.enacted.number();
     }
 
-    static Decisions read(ByteReader in) {
-        return new Decisions(RecoveryBases.read(in), in.list(Integer.MAX_VALUE, EpochProof::read));
+    static StoredDecisions read(ByteReader in) {
+        return new StoredDecisions(RecoveryBases.read(in), in.list(Integer.MAX_VALUE, EpochProof::read));
     }
 
     @Override
