@@ -123,6 +123,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-hist-204](bug-hist-204.md) | HIST-204: a group's subscribers stopped while the nodes of their positions were down |
 | [bug-lib-202](bug-lib-202.md) | LIB-202: a group of sixteen evicted healthy subscribers |
 | [bug-stress-205](bug-stress-205.md) | STRESS-205: one `tally subscribe --group` saved fast enough to fill its member's registers |
+| [bug-lib-507](bug-lib-507.md) | LIB-507: a new gateway took a quiet group for new, and it skipped an added partition |
+| [bug-kc-1](bug-kc-1.md) | KC-1: a group that has moved from Kafka can skip its unread records. It is open |
 | [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
 
 ## Progress and leaders

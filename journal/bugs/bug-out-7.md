@@ -10,4 +10,4 @@
 
 **Tests.** `ResumedOffsetsTest#onlyAPartitionThatWasAddedAfterTheGroupBeganIsReadFromItsStart`.
 
-**Cost.** A group without that fact still reads such a partition from its start: one from an earlier release, or one that began by a reset.
+**Cost.** A group without that fact still reads such a partition from its start: one from an earlier release, one that began by a reset, or [one that began at any but the app's first gateway](bug-lib-507.md). That is still open, and `ResumedOffsetsTest#norIsOneThatBeginsThereTakenForOld` shows it.

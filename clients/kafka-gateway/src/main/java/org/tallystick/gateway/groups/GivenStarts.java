@@ -3,10 +3,11 @@ package org.tallystick.gateway.groups;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.tallystick.client.CommitFacts;
 import org.tallystick.client.model.TopicPartition;
 
-/** What consumers were told when they asked for their offsets, kept for their groups' next commits. To forget it only has records read again. Thread-safe. */
+/** What consumers were told when they asked for their offsets, kept for their groups' next commits. Thread-safe. */
 final class GivenStarts {
     private static final int MAX_ENTRIES = 20_000;
 
@@ -19,9 +20,19 @@ final class GivenStarts {
     /** The last recovery whose log the group is known to be reading. */
     private final LinkedHashMap<InPartition, Integer> checked = new LinkedHashMap<>();
 
+    private final BooleanSupplier isFirstGateway;
+    private boolean hasBeenFull;
+
+    GivenStarts(BooleanSupplier isFirstGateway) {
+        this.isFirstGateway = isFirstGateway;
+    }
+
+    /** It counts only if the group cannot have begun earlier, unknown to this gateway and before a growth. */
     synchronized void onFirstStart(String group, String topic, int partitionCount) {
-        firstPartitionCounts.putIfAbsent(new InTopic(ConsumerTrace.hashOf(group), topic), partitionCount);
-        bound(firstPartitionCounts);
+        hasBeenFull |= firstPartitionCounts.size() >= MAX_ENTRIES;
+        if (isFirstGateway.getAsBoolean() && !hasBeenFull) {
+            firstPartitionCounts.putIfAbsent(new InTopic(ConsumerTrace.hashOf(group), topic), partitionCount);
+        }
     }
 
     synchronized boolean readsLogOf(String group, TopicPartition partition, int recovery) {

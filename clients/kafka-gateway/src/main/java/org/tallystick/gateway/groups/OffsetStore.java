@@ -42,7 +42,7 @@ final class OffsetStore {
     private final Executor thread;
     private final List<TableWriter> tables;
     private final LastRecoveries recoveries;
-    private final GivenStarts given = new GivenStarts();
+    private final GivenStarts given;
     private final DeletedTopics deleted;
 
     /** For each group that has commits under way, when all of those have ended. */
@@ -52,6 +52,7 @@ final class OffsetStore {
         this.app = app;
         this.thread = thread;
         this.recoveries = new LastRecoveries(app);
+        this.given = new GivenStarts(claim::isFirstHolder);
         this.deleted = new DeletedTopics(app);
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))

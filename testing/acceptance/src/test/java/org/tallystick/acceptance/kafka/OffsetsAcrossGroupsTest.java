@@ -156,6 +156,10 @@ class OffsetsAcrossGroupsTest {
                 .toList();
         try (GroupSubscriber share = rig.client.joinGroup("billing", TOPIC, Start.earliest());
                 var publisher = rig.client.newPublisher(PublisherOptions.DEFAULT)) {
+            // Only a save that follows another is sent without a question, and so waits for its whole timeout.
+            publisher.send(OutgoingMessage.ofText(TOPIC, "first")).join();
+            share.save(List.of(share.poll(GatewayRig.PATIENCE).getFirst().positionAfter()))
+                    .join();
             publisher.send(OutgoingMessage.ofText(TOPIC, "early")).join();
             Message early = share.poll(GatewayRig.PATIENCE).getFirst();
             down.forEach(LocalNode::kill);

@@ -38,6 +38,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
@@ -274,6 +275,33 @@ class ResumedOffsetsTest {
 
         try (var _ = gatewayOf(profile)) {
             assertThat(resumedOffset(ORDERS)).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aGroupThatBeganBeforeAGrowthIsNotTakenForNewByTheNextGateway() throws IOException {
+        assertThat(offsetInAPartitionAddedBetweenTwoGateways(ORDERS)).isZero();
+    }
+
+    @Test
+    @KnownBug("OUT-7")
+    void norIsOneThatBeginsThereTakenForOld() throws IOException {
+        client.createTopic("other", 1).join();
+
+        assertThat(offsetInAPartitionAddedBetweenTwoGateways(new TopicPartition("other", 0)))
+                .isEqualTo(-1);
+    }
+
+    private long offsetInAPartitionAddedBetweenTwoGateways(TopicPartition askedOfTheFirst) throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile)) {
+            assertThat(resumedOffset(askedOfTheFirst)).isEqualTo(-1);
+        }
+        client.growTopic(ORDERS.topic(), 2).join();
+        try (var _ = gatewayOf(profile)) {
+            assertThat(resumedOffset(ORDERS)).isEqualTo(-1);
+            commit(ORDERS.topic());
+            return resumedOffset(new TopicPartition(ORDERS.topic(), 1));
         }
     }
 

@@ -1,0 +1,15 @@
+# LIB-507: a new gateway took a quiet group for new, and it skipped an added partition
+
+**Who found it.** A model that tested the fixes of saved positions and had not written them.
+
+**How it showed.** The group had begun before a growth and had not committed. It got none of 100 records. The fix of [OUT-7](bug-out-7.md) caused this, and no release had it.
+
+**Cause.** The count of partitions at a group's start was only in the last gateway's memory, and the next one noted the new count.
+
+**Fix.** Only an app's first gateway notes it. So OUT-7 is open again for groups that begin at a later one.
+
+**What is left to try.** Store the count when a group first asks. Groups that never commit would then take room, so such entries need a budget of their own.
+
+**Tests.** `ResumedOffsetsTest#aGroupThatBeganBeforeAGrowthIsNotTakenForNewByTheNextGateway`.
+
+**Cost.** Those groups may read old records.
