@@ -140,7 +140,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-progress-7](bug-new-progress-7.md) | NEW-PROGRESS-7: a censoring leader outlasts an ID that has under about 6 s to live |
 | [bug-new-progress-8](bug-new-progress-8.md) | NEW-PROGRESS-8: a liar can overrun its share of the disks by the locks of the last minutes |
 | [bug-new-progress-22](bug-new-progress-22.md) | NEW-PROGRESS-22: an honest leader is accused when a follower has no room |
-| [a-checkpoint-that-no-leader-lasted-for](a-checkpoint-that-no-leader-lasted-for.md) | Liars that end every view within 3 s keep a new topic from being placed. It is open |
+| [a-checkpoint-that-no-leader-lasted-for](a-checkpoint-that-no-leader-lasted-for.md) | KB-13: liars that ended every view within 3 s kept a new topic from being placed |
 | [bug-new-progress-9](bug-new-progress-9.md) | NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5 |
 | [bug-new-progress-10](bug-new-progress-10.md) | NEW-PROGRESS-10: liars could depose an honest leader with requests for a checkpoint |
 | [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
@@ -520,6 +520,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [what-a-revoked-key-did-to-positions](what-a-revoked-key-did-to-positions.md) | What a revoked key had done to positions went unreported, or could not be undone |
 | [a-sender-could-spoil-its-receipt](a-sender-could-spoil-its-receipt.md) | A sender could make the receipt of its own message read as a forgery |
 | [bug-core-202](bug-core-202.md) | CORE-202: one app froze every node with forged recovery records |
+| [bug-core-207](bug-core-207.md) | CORE-207: a limit on retention below 30 days ended saved positions |
+| [bug-core-206](bug-core-206.md) | CORE-206: a capped app filled its member's registers, and stopped all its consumers |
+| [bug-core-203](bug-core-203.md) | CORE-203: one credential took all of its member's publisher IDs in a partition |
+| [bug-core-201](bug-core-201.md) | CORE-201: a pending change of a seat closed that member's own names |
+| [bug-kb-10](bug-kb-10.md) | KB-10: an expelled member kept its node in a group that was added meanwhile |
+| [bug-ops-210](bug-ops-210.md) | OPS-210: a charter brought a retired node key back |
 | [bug-kb-4](bug-kb-4.md) | KB-4: one damaged block made a recovery lose intact messages unseen |
 | [bug-ops-203](bug-ops-203.md) | OPS-203: once a member was replaced, nobody could sign the last recovery again |
 | [bug-ops-212](bug-ops-212.md) | OPS-212: `sign` showed no lost decisions although a receipt proved them |

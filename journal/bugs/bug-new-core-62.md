@@ -17,3 +17,12 @@ What it has attested is committed, so its certificate comes with the next view. 
 **Tests.** `UncertifiedDecisionTest#nothingIsLoggedOfAnAppThatItRevoked` and `#evenUnderALeaderThatKnowsNothingOfIt`. Both fail without the fix, and the second without the voters' part. `#norAfterTheNetworkHasFailedInsteadOfThePower` and `#norOnceItsCertificateIsOverdueThoughNobodyWasAway` fail with its first form.
 
 **Cost.** If the power or the network fails within one sync of a batch of the governance log, group 0's topics wait for that log's view change. They also stop while a committed batch of it has lacked its certificate for over 10 s.
+
+## The grace after a confirmed decision
+
+A model that listed the known bugs noted that the command succeeded while voters still allowed for a leader that lacks the decision. A lying leader could so have a revoked app's slices prepared for 3 s more, and for 10 s make batches that a lagging node shows to a former reader.
+`DecisionSpread` now waits those times out, counted from when a quorum of every group has the decision. Voters and clients take them from `DecisionGrace`. To drop the grace instead would get honest leaders deposed after every decision.
+
+**Cost.** A revocation or the removal of a reader takes 10 s more to confirm. It takes effect as soon as before. What was prepared before the confirmation may still be logged after it.
+
+**Test.** `RevocationInEveryGroupTest.aRevocationSucceedsOnlyOnceItHoldsWithoutGroupZero`.

@@ -1,5 +1,10 @@
 package org.tallystick.consensus;
 
+import java.util.Random;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import java.util.function.IntFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -133,12 +138,30 @@ class PublisherLimitsTest {
     @Test
     void appsThatFillTheirMembersBudgetInTheGovernanceLogLeaveItsCourierRoom() {
         var rows = new SequenceTable(List.of());
-        var budget = new RowBudget(rows, SequenceTable.NEXT, _ -> 4, true);
+        var budget = new RowBudget(rows, SequenceTable.NEXT, _ -> 4, true, FormatLevel.LATEST);
         PublicKeys keys = group.publisher(0).app().keys();
 
         assertThat(Stream.of("a", "a", "a", "b", "b", "c", Courier.NAME, Courier.NAME, Courier.NAME)
                         .map(name -> budget.admit(new PublisherId(new AppId(LIAR, name, keys), 0))))
                 .containsExactly(true, true, false, true, true, false, true, true, false);
+    }
+
+    /** CORE-203. A log of level 2 keeps its verdicts. */
+    @ParameterizedTest
+    @CsvSource({"2, 16, 16, 0, 0", "3, 14, 2, 2, 14"})
+    void oneCredentialGetsHalfOfItsMembersRowsHoweverManyAreAppWide(int level, int appWide, int named, int ofNextKey, int ofOtherApp) {
+        var budget = new RowBudget(new SequenceTable(List.of()), SequenceTable.NEXT, _ -> 32, false, level);
+        var stolen = new AppId(LIAR, "a", group.publisher(0).app().keys());
+        PublicKeys nextKeys = PrivateKeys.generate(new Random(5)).publicKeys();
+
+        assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n, PublisherId.APP_WIDE))).isEqualTo(appWide);
+        assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n))).isEqualTo(named);
+        assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "a", nextKeys), n))).isEqualTo(ofNextKey);
+        assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "b", nextKeys), n))).isEqualTo(ofOtherApp);
+    }
+
+    private static long rowsTaken(RowBudget budget, IntFunction<PublisherId> ids) {
+        return IntStream.range(0, 100).mapToObj(ids).filter(budget::admit).count();
     }
 
     private List<Submission> expiringIn(int partition, long millis) {

@@ -185,6 +185,18 @@ class SharesTest {
         assertThat(mebibytesTakenIn(1)).isEqualTo(35);
     }
 
+    /** CORE-206. */
+    @Test
+    void aCappedAppLeavesItsMembersOtherAppsRoomInTheRegisters() {
+        int registers = createRegistersOfTheBank(3);
+        var cap = new SetAppBytes(group.roster.memberName(BANK), "debug", 2 * Limits.MIB);
+        var motion = new Motion(BANK, 0, Retention.UNLIMITED, "", List.of(cap));
+        publish(group.newApp(BANK, "courier"), GOVERNANCE, 0, List.of(group.proposal(motion).encode()));
+
+        assertThat(mebibytesTakenFrom("debug", registers)).isEqualTo(16);
+        assertThat(mebibytesTakenFrom("reader", registers)).isEqualTo(16);
+    }
+
     private void capAlone(String app, long mebibytes) {
         var cap = new SetAppBytes(group.roster.memberName(BANK), app, mebibytes * Limits.MIB);
         group.govern(group.proposal(new Motion(BANK, mebibytes, Retention.UNLIMITED, "", List.of(cap))));

@@ -1,5 +1,13 @@
 package org.tallystick.consensus;
 
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.governance.AddGroup;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.NodeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -86,7 +94,28 @@ class WithdrawnChangeTest {
         assertThat(epochInTheLog()).isZero();
     }
 
+    /** KB-10. The approvals were signed offline, so the log did not know of them when the group was added. */
+    @Test
+    void aMemberIsNotReplacedWhileItWouldKeepItsNodeInAnAddedGroup() {
+        var random = new Random(3);
+        var address = new Address("localhost", 1);
+        Supplier<NodeEntry> newNode = () -> new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address);
+        var added = new Group(Stream.generate(newNode).limit(7).toList());
+        byte[] terms = new Charter(1, added, List.of()).message(group.roster.exchange());
+        group.govern(new AddGroup(new Charter(1, added, group.authorities.stream().map(key -> key.sign(terms)).toList())));
+
+        var change = new SeatChange(1, 6, new Member("newcomer", holder.authority()), false, List.of(new SeatChange.Node(0, newNode.get())));
+        relay(group.firstSlices(1, LOG, IntStream.of(0), recordOf(new Motion(2, 1, Retention.UNLIMITED, "", List.of(new ChangeSeat(change))))));
+
+        assertThat(epochInTheLog()).isZero();
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
     private byte[] record() {
+        return recordOf(motion);
+    }
+
+    private byte[] recordOf(Motion motion) {
         return new Enactment(
                         motion,
                         IntStream.range(0, 5)

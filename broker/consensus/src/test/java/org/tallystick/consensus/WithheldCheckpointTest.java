@@ -90,6 +90,24 @@ class WithheldCheckpointTest {
                 .isNotEmpty();
     }
 
+    /** KB-13. The asks stand for whatever makes honest replicas give a leader up, such as slices with bad tags. */
+    @Test
+    void aCheckpointIsMadeThoughNoLeaderLastsThreeSeconds() {
+        liar.sends = message -> !(message instanceof Proposal proposal && proposal.entries().getFirst().batch().isCheckpoint());
+        group.hosts.get(1).submit(List.of(liarsApp.slice(LOG, 0, List.of(new CreateTopic("topic", 1).encode()))));
+        group.runFor(SECOND);
+        assertThat(log()).hasSize(1);
+
+        for (long view = 1; view < MEMBERS; view++) {
+            var ask = new Statement.AskView(LOG, view, true);
+            group.hosts.forEach(host -> host.lie(ask));
+            group.runFor(2 * SECOND);
+            assertThat(witness().replica.views()).containsEntry(LOG, view);
+        }
+
+        assertThat(hasCheckpoint(LOG)).isTrue();
+    }
+
     /** Nobody is blamed for a checkpoint until its margin of two minutes is over, so until then it must hold up no planned change. */
     @Test
     void aWipedMemberRejoinsWhileACheckpointIsDueButNotYetOwed() {

@@ -47,13 +47,9 @@ public final class Register implements AutoCloseable {
     /** Publisher instances from here on are chosen by names. */
     public static final int FIRST_INSTANCE = 1 << 30;
 
-    private static final int PARTITIONS = 8;
-    private static final Retention BRIEF = new Retention(Duration.ofMinutes(30).toMillis(), Retention.UNLIMITED);
-
     private final TallyClient client;
     private final String member;
     private final String topic;
-    private final Retention retention;
     private final String name;
     private final byte[] key;
     private final long hash;
@@ -91,7 +87,6 @@ public final class Register implements AutoCloseable {
         this.client = client;
         this.member = client.roster().memberName(app.member());
         this.topic = isBrief ? briefTopicOf(member) : topicOf(member);
-        this.retention = isBrief ? BRIEF : Retention.DEFAULT;
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
         // With the app's name, or every app's register of one name would draw on one partition's budget of IDs.
@@ -113,8 +108,7 @@ public final class Register implements AutoCloseable {
     }
 
     private CompletableFuture<Topic> createTopic() {
-        AppSet own = AppSet.of(member);
-        return client.createTopic(new CreateTopic(topic, PARTITIONS, retention, false, 1, new Access(own, own)))
+        return client.createTopic(TopicCreationRules.forRegisters(topic, member))
                 .thenApply(TopicCreation::topic);
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.ledger.governance.DecisionGrace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -30,7 +31,7 @@ import org.tallystick.ledger.roster.Seat;
 /** The partitions that this node hosts, as the governance log has placed them. */
 public final class Partitions {
     /** A new batch must be judged under all the governance that a voter has held for this long. */
-    private static final long GOVERNANCE_GRACE_MICROS = 10_000_000;
+    private static final long GOVERNANCE_GRACE_MICROS = DecisionGrace.READING_MICROS;
     /** A quorum of a following group usually has a new topic within three heartbeats. */
     private static final long SPREADING_MICROS = 800_000;
 

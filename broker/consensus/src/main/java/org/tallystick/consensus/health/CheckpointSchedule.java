@@ -19,8 +19,11 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 public final class CheckpointSchedule {
 
     private static final int LOOKED_AT_PER_TICK = CheckpointsWanted.MAX_ENTRIES;
-    /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long, if any may. */
-    private static final long QUIET_MICROS = 6 * Timings.LEAST_PERIOD_MICROS;
+    /**
+     * If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long, if any may. Liars'
+     * records may bring each leader down sooner than that, so after such a term the checkpoint goes first (P8).
+     */
+    static final long QUIET_MICROS = 6 * Timings.LEAST_PERIOD_MICROS;
 
     /**
      * For a checkpoint that an earlier leader has left undone. A liar can date the chain 60 s past an honest clock, and no checkpoint
@@ -60,6 +63,7 @@ public final class CheckpointSchedule {
                 && checkpoints.timeFor(partition, env.wallMillis()) >= chain.tipMillis()
                 && !chain.backsCheckpoint()
                 && (checkpoints.isResuming(partition)
+                        || timeout.timesOf(partition).isCheckpointsTurn
                         || env.since(timeout.timesOf(partition).leaderSince)
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }

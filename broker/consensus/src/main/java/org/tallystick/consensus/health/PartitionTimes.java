@@ -33,6 +33,9 @@ public final class PartitionTimes {
     /** Since when a checkpoint has been due, or NEVER. */
     long checkpointDueSince = Clock.NEVER;
 
+    /** True if the last leader fell while records still went before a checkpoint that was due. */
+    boolean isCheckpointsTurn;
+
     /** How long it may be due before it is owed. */
     long checkpointMarginMicros;
 
@@ -88,6 +91,9 @@ public final class PartitionTimes {
         }
         // Half of the timeout is enough, so that replicas whose timeouts differ a little still count the same leaders.
         boolean hadTime = env.since(leaderSince) >= backOff(env.tuning().minPatienceMicros());
+        isCheckpointsTurn = !isCheckpointsTurn
+                && checkpointDueSince != Clock.NEVER
+                && env.since(leaderSince) < backOff(CheckpointSchedule.QUIET_MICROS + Timings.LEAST_PERIOD_MICROS);
         leaderSince = env.now();
         leadersLeft++;
         failedLeaders += hadTime ? 1 : 0;

@@ -68,9 +68,14 @@ public final class DiskShares {
         return excessBytes(slice) >= 0;
     }
 
-    /** Whether its app has reached the cap that its own member has set. That protects no other member, so only homes enforce it. */
+    /**
+     * Whether its app has reached the cap that its own member has set. That protects no other member, so only homes enforce it. Its
+     * registers count apart, so that it can still save positions, and may pass the cap while it leaves the other apps as much as it holds.
+     */
     boolean isOverItsAppsCap(Slice slice) {
-        long held = holdings.appBytes(slice.rowKey().name());
+        boolean isRegister = holdings.holdsRegisters(slice.partition());
+        long app = slice.rowKey().name();
+        long held = isRegister ? holdings.appRegisterBytes(app) : holdings.appBytes(app);
         return held > 0
                 && catalog != null
                 && held
@@ -79,7 +84,7 @@ public final class DiskShares {
                                         catalog.roster().memberName(memberOf(slice)),
                                         slice.publisher().app().name())
                 && slice.partition() != Catalog.GOVERNANCE_PARTITION
-                && !holdings.holdsRegisters(slice.partition());
+                && (!isRegister || held >= -excessOfRegisters(memberOf(slice)));
     }
 
     boolean isAnyFull() {

@@ -23,6 +23,8 @@ public final class Holdings {
     private final long[] registerBytes;
     private final Long2LongCounterMap bytesByApp = new Long2LongCounterMap(0);
     private final LongLongConsumer countForApp = bytesByApp::addAndGet;
+    private final Long2LongCounterMap registerBytesByApp = new Long2LongCounterMap(0);
+    private final LongLongConsumer countForAppsRegisters = registerBytesByApp::addAndGet;
     private final IntHashSet ofRegisters = new IntHashSet();
     private final ObjIntConsumer<Batch> onAbandoned;
 
@@ -51,6 +53,11 @@ public final class Holdings {
     /** About the part of {@link #retainedBytes} that is one app's, without its registers. The app is named as in a row's key. */
     public long appBytes(long app) {
         return bytesByApp.get(app);
+    }
+
+    /** Likewise about its part of {@link #registerBytes}. */
+    public long appRegisterBytes(long app) {
+        return registerBytesByApp.get(app);
     }
 
     /** Those whose {@link #appBytes} are not 0. */
@@ -101,9 +108,16 @@ public final class Holdings {
         int id = partition.partition();
         if (holdsRegisters(id)) {
             partition.addRetainedTo(registerBytes, sign);
-        } else if (id != Catalog.GOVERNANCE_PARTITION) {
-            partition.forEachAppsBytes((app, bytes) -> countForApp.accept(app, sign * bytes));
         }
+        LongLongConsumer counter = appCounterOf(id);
+        partition.forEachAppsBytes((app, bytes) -> counter.accept(app, sign * bytes));
+    }
+
+    private LongLongConsumer appCounterOf(int partition) {
+        if (partition == Catalog.GOVERNANCE_PARTITION) {
+            return (_, _) -> {};
+        }
+        return holdsRegisters(partition) ? countForAppsRegisters : countForApp;
     }
 
     /** Adds a certified batch to its partition's summary, and follows what that does to the sums. */
@@ -117,7 +131,7 @@ public final class Holdings {
         long tableBytes = partition.tableBytesPerSlice(batch);
         boolean isOfRegisters = holdsRegisters(batch.partition());
         partition.addRecords(
-                batch, isOfRegisters || batch.partition() == Catalog.GOVERNANCE_PARTITION ? (_, _) -> {} : countForApp);
+                batch, appCounterOf(batch.partition()));
         for (int i = 0; i < batch.sliceCount(); i++) {
             int member = batch.slice(i).member();
             long bytes = RetainedBytes.costOf(batch.slice(i)) + tableBytes;

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.rules;
 
+import org.tallystick.ledger.governance.DecisionGrace;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.governance.Catalog;
@@ -16,7 +17,7 @@ import org.tallystick.ledger.roster.AppId;
  * it has itself held for a few seconds. A partition names its topic here only if that has ever been closed to some publisher.
  */
 public final class PublishRights {
-    public static final long GRACE_MICROS = 3_000_000;
+    public static final long GRACE_MICROS = DecisionGrace.PUBLISHING_MICROS;
 
     private final Clock clock;
     private final Catalog catalog;
@@ -43,6 +44,11 @@ public final class PublishRights {
 
     public boolean allows(@Nullable TopicHistory restricted, Slice slice, long height) {
         if (slice.expiresAtMillis() == PublisherId.APP_WIDE && catalog.levelAt(height) < FormatLevel.SECOND) {
+            return false;
+        }
+        if (slice.partition() == Catalog.GOVERNANCE_PARTITION
+                && catalog.level() >= FormatLevel.THIRD
+                && Enactment.in(slice).filter(next -> next.leavesANodeToTheLeaverIn(catalog.roster())).isPresent()) {
             return false;
         }
         if (isUnrestricted(restricted)) {

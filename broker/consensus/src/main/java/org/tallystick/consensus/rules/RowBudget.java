@@ -1,5 +1,6 @@
 package org.tallystick.consensus.rules;
 
+import org.tallystick.ledger.log.FormatLevel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -13,6 +14,9 @@ import org.tallystick.ledger.log.SequenceTable;
  * Counts new publisher IDs against a partition's budgets, for one batch. Each member has its own, so that one who abuses it shuts
  * out nobody's apps but its own (P6), and one credential may use half of that. In the governance log a member's {@link Courier}
  * has a budget apart from its other apps, so that they cannot keep out their own revocation.
+ *
+ * <p>From level 3 on, a name's app-wide rows count for each of its credentials. They outlast a stolen key, so they must leave an eighth
+ * of a credential's rows to the next one.
  */
 public final class RowBudget {
     private record Credential(long name, long signer) implements Comparable<Credential> {
@@ -26,6 +30,7 @@ public final class RowBudget {
     private final int column;
     private final IntUnaryOperator budgets;
     private final boolean isGovernance;
+    private final int level;
 
     // The rows in use, for those that have been asked about. A courier's budget is under the complement of its member's
     // number.
@@ -36,7 +41,8 @@ public final class RowBudget {
      * @param column is not 0 in the rows that count
      * @param budgets by member
      */
-    public RowBudget(SequenceTable rows, int column, IntUnaryOperator budgets, boolean isGovernance) {
+    public RowBudget(SequenceTable rows, int column, IntUnaryOperator budgets, boolean isGovernance, int level) {
+        this.level = level;
         this.rows = rows;
         this.column = column;
         this.budgets = budgets;
@@ -51,14 +57,28 @@ public final class RowBudget {
         var credential = new Credential(key.name(), key.signer());
         int ofMember = byMember.computeIfAbsent(
                 share, _ -> share < 0 ? ofCouriers(member) : rows.countOfMember(member, column) - ofCouriers(member));
-        int ofApp = byCredential.computeIfAbsent(credential, _ -> rows.countOfCredential(key, column));
         int budget = budgets.applyAsInt(member);
-        boolean hasRoom = ofMember < budget && ofApp < PublisherRules.budgetOfOneApp(budget);
+        boolean hasRoom = ofMember < budget && hasAppRoom(publisher, PublisherRules.budgetOfOneApp(budget));
         if (hasRoom) {
             byMember.put(share, ofMember + 1);
-            byCredential.put(credential, ofApp + 1);
+            byCredential.put(credential, rowsOf(key.name(), key.signer()) + 1);
         }
         return hasRoom;
+    }
+
+    private boolean hasAppRoom(PublisherId publisher, int budget) {
+        RowKey key = publisher.rowKey();
+        if (level < FormatLevel.THIRD) {
+            return rowsOf(key.name(), key.signer()) < budget;
+        }
+        int appWide = rowsOf(key.name(), PublisherId.APP_WIDE_SIGNER);
+        return appWide + rowsOf(key.name(), publisher.signer()) < budget
+                && (key.signer() != PublisherId.APP_WIDE_SIGNER || appWide < budget - budget / 8);
+    }
+
+    private int rowsOf(long name, long signer) {
+        return byCredential.computeIfAbsent(
+                new Credential(name, signer), _ -> rows.countOfCredential(new RowKey(name, signer, 0, 0, 0), column));
     }
 
     private int ofCouriers(int member) {

@@ -156,7 +156,9 @@ public final class AdminEngine {
                                         .change()
                                         .equals(change))
                         .map(trusted.roster()::mergedWith),
-                catalog -> record.objectionIn(catalog.roster(), catalog.head().timeMillis()));
+                catalog -> record.leavesANodeToTheLeaverIn(catalog.roster())
+                        ? "a group has been added since it was proposed, and a new member needs a node in every group"
+                        : record.objectionIn(catalog.roster(), catalog.head().timeMillis()));
     }
 
     /** Completes once the log holds the recovery, whoever has put it there. */
@@ -379,20 +381,21 @@ public final class AdminEngine {
                                 new ClientException(
                                         Failure.NOT_AUTHENTIC,
                                         "Not every member has signed the charter, so nothing was sent."));
-                    } else if (isNext) {
+                    } else if (isNext && new AddGroup(charter).objectionIn(catalog) == null) {
                         logCommand(
                                 new AddGroup(charter),
                                 result,
-                                (after, height) -> conclude(charter, after.roster(), result));
+                                (after, height) -> conclude(charter, after, result));
                     } else {
-                        conclude(charter, roster, result);
+                        conclude(charter, catalog, result);
                     }
                 },
                 result::completeExceptionally);
         return result;
     }
 
-    private static void conclude(Charter charter, Roster roster, CompletableFuture<Roster> result) {
+    private static void conclude(Charter charter, Catalog catalog, CompletableFuture<Roster> result) {
+        Roster roster = catalog.roster();
         int groups = roster.groups().size();
         // A change of the roster may have replaced one of its nodes since.
         if (charter.number() < groups && roster.firstGroup(charter.number()).equals(charter.group())) {
@@ -400,12 +403,12 @@ public final class AdminEngine {
             return;
         }
         String why = charter.number() == groups
-                ? "one of its keys is already in the roster"
-                : "the next group's number is " + groups;
+                ? Objects.requireNonNullElse(new AddGroup(charter).objectionIn(catalog),
+                        "it lists a key twice, or a signer's key has just changed. Make and sign another charter")
+                : "the next group's number is " + groups + ". Make and sign another charter";
         result.completeExceptionally(new ClientException(
                 Failure.GROUP_NOT_ADDED,
-                "Group " + charter.number() + " was not added, and nothing has changed: " + why
-                        + ". Make and sign another charter."));
+                "Group " + charter.number() + " was not added, and nothing has changed: " + why + "."));
     }
 
     public CompletableFuture<Void> assign(AssignRows command) {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.governance.DecisionGrace;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -54,8 +55,21 @@ public final class DecisionSpread {
                 && !decision.motion().changes().stream()
                         .allMatch(change -> change instanceof CreateTopic || change instanceof SetCreators);
         return bindsGroups
-                ? confirm(decision, "Proposal " + decision.number() + " is enacted", GroupTree.ROOT)
+                ? confirm(decision, "Proposal " + decision.number() + " is enacted", GroupTree.ROOT).thenCompose(this::outwaitGrace)
                 : CompletableFuture.completedFuture(decision);
+    }
+
+    private CompletableFuture<Decision> outwaitGrace(Decision decision) {
+        long micros = decision.motion().changes().stream()
+                .mapToLong(change -> DecisionGrace.microsAfter(change, decision.height(), governance.catalog()))
+                .max()
+                .orElse(0);
+        if (micros == 0) {
+            return CompletableFuture.completedFuture(decision);
+        }
+        var inForce = new CompletableFuture<Decision>();
+        scheduler.alarm(() -> inForce.complete(decision)).setIn(micros);
+        return inForce;
     }
 
     /** The same for a change of the roster. Group 0 is not asked, because the change may just have stopped one of its nodes. */

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -12,6 +13,21 @@ public record AddGroup(Charter charter) implements Encodable {
 
     static boolean isTypeOf(byte[] record) {
         return record.length > 0 && record[0] == TYPE;
+    }
+
+    /** Why the group must not be added now, whoever has signed, or null. The log goes by this from level 3 on, and clients always. */
+    public @Nullable String objectionIn(Catalog catalog) {
+        if (charter.reusesAKeyOf(catalog.roster())) {
+            return "one of its keys is already in the roster, or has been retired. Make and sign another charter";
+        }
+        // A liar's proposal gains it nothing, since a group takes every member's consent.
+        return catalog.decisions()
+                .pendingChanges()
+                .filter(change -> change.replacesAMemberOf(catalog.roster()))
+                .findFirst()
+                .map(change -> "the replacement of " + catalog.roster().memberName(change.member())
+                        + " has been proposed, and would leave it its node there. Enact or reject that first")
+                .orElse(null);
     }
 
     public static AddGroup read(ByteReader in) {

@@ -213,8 +213,12 @@ public final class Catalog implements EndedRows.Decisions {
             MalformedException.require(
                     command.charter().isSignedByAllOf(roster),
                     "not every member has signed the charter with its present key");
-            setRoster(roster.with(command.charter()));
-            return null;
+            Roster grown = roster.with(command.charter());
+            String objection = level() >= FormatLevel.THIRD ? command.objectionIn(this) : null;
+            if (objection == null) {
+                setRoster(grown);
+            }
+            return objection;
         } catch (MalformedException e) {
             return e.getMessage();
         }

@@ -39,14 +39,14 @@ public final class Decisions {
         return numbered(numbers.getOrDefault(motion, 0));
     }
 
-    /** The holders of the seats in all changes of the roster that can still be enacted. */
-    Stream<String> proposedMembers() {
+    /** The changes of the roster that are open or approved. */
+    Stream<SeatChange> pendingChanges() {
         return all.stream()
                 .filter(decision ->
                         decision.stateAt(catalog.head().timeMillis()).isPending())
                 .map(decision -> decision.motion().changes().get(0))
                 .filter(ChangeSeat.class::isInstance)
-                .map(change -> ((ChangeSeat) change).change().holder().name());
+                .map(change -> ((ChangeSeat) change).change());
     }
 
     /** Returns why the record has no effect, or null if it has one. */

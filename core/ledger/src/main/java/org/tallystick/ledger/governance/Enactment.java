@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.Optional;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.nio.ByteBuffer;
@@ -75,18 +76,31 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
      * The signatures stay good for ever, and a verifier sees only them, so replicas must keep such a record out of the log.
      */
     public static boolean isWithdrawn(Slice slice, Catalog catalog, long height) {
-        if (!isBarrier(slice)) {
-            return false;
-        }
+        return in(slice)
+                .flatMap(enactment -> catalog.decisions()
+                        .on(enactment.motion.digest())
+                        .filter(decision -> enactment.isWithdrawn(decision, height)))
+                .isPresent();
+    }
+
+    /** Empty unless the slice holds one, and nothing else. */
+    public static Optional<Enactment> in(Slice slice) {
         try {
-            var enactment = ByteReader.decode(slice.records().toList().get(0), Enactment::read);
-            return catalog.decisions()
-                    .on(enactment.motion.digest())
-                    .filter(decision -> enactment.isWithdrawn(decision, height))
-                    .isPresent();
+            return isBarrier(slice)
+                    ? Optional.of(ByteReader.decode(slice.records().toList().get(0), Enactment::read))
+                    : Optional.empty();
         } catch (MalformedException e) {
-            return false;
+            return Optional.empty();
         }
+    }
+
+    /**
+     * True if it replaces a member, and lists no node for a group that was added after it was signed. A verifier may not know that
+     * group, so replicas must keep such a record out of the log.
+     */
+    public boolean leavesANodeToTheLeaverIn(Roster roster) {
+        return change().replacesAMemberOf(roster)
+                && change().nodes().size() < roster.groups().size();
     }
 
     private boolean isWithdrawn(Decision decision, long height) {

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,9 @@ public final class TopicCreationRules {
     private static final String REGISTERS = ".registers";
     private static final String BRIEF_REGISTERS = ".brief-registers";
 
+    private static final int REGISTER_PARTITIONS = 8;
+    private static final Retention BRIEF_RETENTION = new Retention(Duration.ofMinutes(30).toMillis(), Retention.UNLIMITED);
+
     private TopicCreationRules() {}
 
     /** The topic in which a member's apps keep their registers. No other member can create it, even before that one has joined. */
@@ -30,6 +34,20 @@ public final class TopicCreationRules {
     /** The same for registers that are written often, and kept briefly. */
     public static String briefRegistersOf(String member) {
         return member + BRIEF_REGISTERS;
+    }
+
+    /** What creates either of the two on the terms that registers need. */
+    public static CreateTopic forRegisters(String topic, String member) {
+        AppSet own = AppSet.of(member);
+        Retention retention = topic.endsWith(BRIEF_REGISTERS) ? BRIEF_RETENTION : Retention.DEFAULT;
+        return new CreateTopic(topic, REGISTER_PARTITIONS, retention, false, 1, new Access(own, own));
+    }
+
+    /** Without its registers a member could save no position, so no limit and no list of creators keeps it from having them. */
+    private static boolean isAlwaysAllowed(CreateTopic command, String owner, Catalog catalog) {
+        return catalog.level() >= FormatLevel.THIRD
+                && Stream.of(registersOf(owner), briefRegistersOf(owner))
+                        .anyMatch(topic -> topic.equals(command.name()) && command.equals(forRegisters(topic, owner)));
     }
 
     /** Whether the topic is one of those two. */
@@ -57,7 +75,7 @@ public final class TopicCreationRules {
                     + ", which can create it. Names that begin with '" + member + ".' are yours");
         }
         String objection = objectionToCreator(app, catalog);
-        if (objection != null) {
+        if (objection != null && (isRevoked(app, catalog) || !isAlwaysAllowed(command, member, catalog))) {
             return ChangeEffect.impossible(objection);
         }
         ChangeEffect changeEffect = forOwner(command, member, catalog);
@@ -210,7 +228,9 @@ public final class TopicCreationRules {
             return null;
         }
         return catalog.decisions()
-                .proposedMembers()
+                .pendingChanges()
+                .map(change -> change.holder().name())
+                .filter(holder -> catalog.level() < FormatLevel.THIRD || !catalog.roster().memberNames().contains(holder))
                 .filter(newcomer -> isStrict ? resemblesNamespaceOf(newcomer, name) : name.startsWith(newcomer + "."))
                 .findFirst()
                 .map(newcomer -> "the name is in the namespace of " + newcomer + ", whose admission has been proposed")
@@ -228,6 +248,9 @@ public final class TopicCreationRules {
     /** The limit that the topic would break, or null. */
     private static @Nullable String excess(CreateTopic command, Topic topic, TopicTable counts, Catalog catalog) {
         String owner = topic.owner();
+        if (isAlwaysAllowed(command, owner, catalog)) {
+            return null;
+        }
         TopicTable.Holdings after = counts.heldBy(owner).plusTopic(topic.isCommon());
         return Stream.of(
                         excess(Limit.TOPICS, after.topics(), owner, catalog),

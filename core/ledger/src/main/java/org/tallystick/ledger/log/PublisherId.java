@@ -48,6 +48,9 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     private static final PublicKeys NO_KEYS = new PublicKeys(
             new VerifyingKey(new byte[VerifyingKey.BYTES]), new AgreementKey(new byte[AgreementKey.BYTES]));
 
+    /** Stands for the signer in the row of an app-wide ID. */
+    public static final long APP_WIDE_SIGNER = RowKey.signerOf(NO_KEYS.signing());
+
     private final AppId app;
     private final long instance;
     private final long expiresAtMillis;

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.roster;
 
+import org.tallystick.ledger.crypto.VerifyingKey;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
@@ -125,6 +126,11 @@ public final class Roster {
     /** @throws MalformedException if the change would not be allowed in view of all the groups */
     public void requireNext(SeatChange change) {
         seatHistory.requireNext(change, firstGroups);
+    }
+
+    /** True if any node or authority has or has had this signing key. */
+    public boolean hasEverListed(VerifyingKey key) {
+        return seatHistory.isNamedByAChange(key) || seatHistory.firstKeysWith(firstGroups).contains(key);
     }
 
     /** All that either knows: the more groups, and the later epoch that comes with its proofs. It is this one, if that is all. */

@@ -43,6 +43,13 @@ public record SeatChange(int epoch, int member, Member holder, boolean keepsCred
         }
     }
 
+    /** True if it would be that roster's next change, and gives the seat to another member. */
+    public boolean replacesAMemberOf(Roster roster) {
+        return epoch == roster.epoch() + 1
+                && member < roster.members().size()
+                && !holder.name().equals(roster.memberName(member));
+    }
+
     /** Null if the seat's node in that group stays as it is. */
     public @Nullable NodeEntry nodeIn(int group) {
         for (Node node : nodes) {

@@ -273,7 +273,7 @@ public final class SeatHistory {
                 change.nodes().stream().map(node -> node.entry().keys().signing()));
     }
 
-    private boolean isNamedByAChange(VerifyingKey key) {
+    boolean isNamedByAChange(VerifyingKey key) {
         return namedSince.getOrDefault(key, Integer.MAX_VALUE) <= epoch()
                 && amendments.stream()
                         .flatMap(amendment -> keysOf(amendment.change()))

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.cli;
 
+import org.tallystick.ledger.governance.DecisionGrace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -55,7 +56,11 @@ class RevocationInEveryGroupTest {
         tally("status").failedSaying("Group 1: BEHIND");
         inGroup(1, LocalNode::resume);
 
+        long askedAt = System.nanoTime();
         as(0, "credential revoke stolen").succeeded();
+        assertThat((System.nanoTime() - askedAt) / 1000)
+                .as("NEW-CORE-62: voters let a lying leader ignore the decision for so long")
+                .isGreaterThan(DecisionGrace.READING_MICROS);
         inGroup(0, LocalNode::pause);
 
         publish("by the revoked app", " --profile stolen.profile").failedSaying("revoked");

@@ -1,0 +1,87 @@
+package org.tallystick.ledger.governance;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.SeatChange;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedClass;
+
+/** Rules of the governance log that level 3 has mended. Each test also shows that a log of level 2 keeps its verdicts. */
+@ParameterizedClass
+@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
+class ThirdLevelTest {
+    private final ScriptedGovernance log = new ScriptedGovernance();
+    private final boolean isMended;
+
+    ThirdLevelTest(int level) {
+        log.level = level;
+        isMended = level >= FormatLevel.THIRD;
+    }
+
+    /** OPS-210. */
+    @Test
+    void aCharterCannotBringARetiredKeyBack() {
+        Group group = log.newGroup();
+        for (NodeEntry node : List.of(group.node(0), log.newNode())) {
+            assertThat(log.log(0, log.enactmentOf(changeOfSeatZero(log.catalog.roster().members().get(0), node)))).isEmpty();
+        }
+
+        assertThat(hasEffect(charterOf(group))).isEqualTo(!isMended);
+    }
+
+    /** KB-10. */
+    @Test
+    void noGroupIsAddedWhileAMemberIsBeingReplaced() {
+        var newcomer = new Member("newcomer", SigningKey.generate(log.random).verifyingKey());
+        Motion motion = log.propose(1, new ChangeSeat(changeOfSeatZero(newcomer, log.newNode())));
+        AddGroup added = charterOf(log.newGroup());
+        assertThat(hasEffect(added)).isEqualTo(!isMended);
+
+        assertThat(log.log(1, log.vote(motion, 1, false))).isEmpty();
+        assertThat(hasEffect(added)).isEqualTo(isMended);
+    }
+
+    /** CORE-201. */
+    @Test
+    void aPendingChangeOfKeysLeavesTheMemberItsNames() {
+        log.propose(1, new ChangeSeat(changeOfSeatZero(log.catalog.roster().members().get(0), log.newNode())));
+
+        assertThat(hasEffect(new CreateTopic("member0-releases-0-changelog", 1))).isEqualTo(isMended);
+    }
+
+    /** CORE-207. */
+    @ParameterizedTest
+    @CsvSource({"RETENTION, 604800000", "TOPICS, 0", "PARTITIONS, 0"})
+    void noLimitKeepsAMemberFromItsRegisters(Limit limit, long value) {
+        Motion motion = log.propose(0, new SetLimit(limit, "", value));
+        List.of(1, 2).forEach(member -> assertThat(log.log(member, log.vote(motion, member, true))).isEmpty());
+        String name = TopicCreationRules.registersOf("member0");
+
+        assertThat(hasEffect(new CreateTopic(name, 100, Retention.FOREVER))).isFalse();
+        assertThat(hasEffect(TopicCreationRules.forRegisters(name, "member0"))).isEqualTo(isMended);
+    }
+
+    private boolean hasEffect(Encodable command) {
+        return log.log(0, command).isEmpty();
+    }
+
+    private SeatChange changeOfSeatZero(Member holder, NodeEntry node) {
+        return new SeatChange(log.catalog.roster().epoch() + 1, 0, holder, false, List.of(new SeatChange.Node(0, node)));
+    }
+
+    private AddGroup charterOf(Group group) {
+        byte[] message = new Charter(1, group, List.of()).message(log.exchange);
+        return new AddGroup(new Charter(1, group, log.authorities.stream().map(key -> key.sign(message)).toList()));
+    }
+}
