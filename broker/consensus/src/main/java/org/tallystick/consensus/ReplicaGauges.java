@@ -1,5 +1,8 @@
 package org.tallystick.consensus;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.tallystick.consensus.core.Partition;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.catchup.CatchUp;
@@ -127,6 +130,14 @@ public final class ReplicaGauges {
     /** In how many partitions it is seconds behind an honest peer, so that no quorum could count on it there. */
     public int partitionsFarBehind() {
         return peerGauges.partitionsFarBehind();
+    }
+
+    /** The partitions of its group in which it holds batches that a recovery gave up. */
+    public Set<Integer> partitionsWithLostBatches() {
+        return partitions.all().stream()
+                .filter(Partition::holdsLostBatches)
+                .map(partition -> partition.id)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** In how many partitions it holds batches that a recovery gave up, its copy of the governance log included. Only an empty folder mends that. */

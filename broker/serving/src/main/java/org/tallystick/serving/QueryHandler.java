@@ -241,13 +241,9 @@ final class QueryHandler {
             return;
         }
         isAwaitingStatus = true;
-        shard.host.withReplica(replica -> {
-            NodeStatus status = describe(replica.status(), query.withViews() ? Map.copyOf(replica.views()) : Map.of());
-            shard.thread.execute(() -> {
-                isAwaitingStatus = false;
-                session.send(new ToClient.Status(query.id(), status));
-                shard.settle();
-            });
+        shard.statusAnswers.ask(query.withViews(), status -> {
+            isAwaitingStatus = false;
+            session.send(new ToClient.Status(query.id(), status));
         });
     }
 
@@ -263,28 +259,6 @@ final class QueryHandler {
         } catch (InvalidProofException e) {
             session.drop("its evidence is false: " + e.getMessage());
         }
-    }
-
-    private NodeStatus describe(ReplicaStatus replica, Map<Integer, Long> views) {
-        var counters = new TreeMap<>(shard.host.counters());
-        shard.servingCounters.addTo(counters);
-        if (replica.hasSteppedDown()) {
-            counters.put(NodeStatus.STEPPED_DOWN, 1L);
-        }
-        return new NodeStatus(
-                replica.standing(),
-                replica.partitions(),
-                replica.abstaining(),
-                replica.changingView(),
-                replica.voters(),
-                replica.longestWaitMillis(),
-                replica.leaderChanges(),
-                replica.certifiedBatches(),
-                replica.governanceHeight(),
-                replica.alive(),
-                replica.ledBy(),
-                counters,
-                views);
     }
 
     private void answerFromLog(long id, int partition, BiFunction<LogReader, SessionReads.Reach, ToClient> read) {

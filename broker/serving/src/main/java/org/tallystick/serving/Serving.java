@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -162,6 +163,11 @@ public final class Serving {
     public void recoveryLearned(JournalRecord.RecoveryStatus recovery) {
         mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovery);
         notice(Shard::onRecovery);
+    }
+
+    /** No batch of these is served, because the node cannot always tell where its log leaves the kept one (P2). */
+    public void setLostPartitions(Set<Integer> partitions) {
+        mailboxes.forEach(mailbox -> mailbox.shard.lostPartitions = partitions);
     }
 
     /** See {@link Effects#standingChanged}. */

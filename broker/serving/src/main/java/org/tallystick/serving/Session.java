@@ -232,7 +232,12 @@ public final class Session {
     @Nullable
     QueryError errorForReading(int partition) {
         QueryError error = errorFor(partition);
-        return error != null || mayRead(partition) ? error : QueryError.FORBIDDEN;
+        if (error != null) {
+            return error;
+        } else if (!mayRead(partition)) {
+            return QueryError.FORBIDDEN;
+        }
+        return shard.lostPartitions.contains(partition) ? QueryError.UNAVAILABLE : null;
     }
 
     boolean mayRead(int partition) {

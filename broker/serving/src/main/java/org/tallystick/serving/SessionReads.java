@@ -99,6 +99,10 @@ final class SessionReads {
             BiFunction<LogReader, Integer, ReadResult> work,
             Consumer<ReadResult> onResult,
             Consumer<QueryError> onFailure) {
+        if (shard.lostPartitions.contains(partition)) {
+            onFailure.accept(QueryError.UNAVAILABLE);
+            return;
+        }
         shard.readClock();
         // A client can do nothing until it has the governance log.
         boolean isPrompt =

@@ -40,6 +40,7 @@ public final class Shard {
     final UnreadBytes unread;
     final GovernanceCache governance = new GovernanceCache();
     final OwedHeights owedHeights = new OwedHeights(this);
+    final StatusAnswers statusAnswers = new StatusAnswers(this);
     final StandbySessions standbys = new StandbySessions(this);
     final Watches watches = new Watches(this);
     final Acknowledgements acknowledgements;
@@ -51,6 +52,9 @@ public final class Shard {
 
     /** The replica's thread sets it, and the threads that read the disk use it. */
     volatile JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
+
+    /** Those in which this node holds batches that a recovery gave up. The replica's thread sets it. */
+    volatile Set<Integer> lostPartitions = Set.of();
 
     /** The governance height by which every session has been judged. The threads that read the disk use it too. */
     volatile long heededHeight;

@@ -84,6 +84,7 @@ final class FakeNode implements ServingHost, ShardThread {
 
     final FakeHistory history = new FakeHistory();
     final ArrayDeque<Runnable> shardTasks = new ArrayDeque<>();
+    final List<Consumer<Replica>> replicaTasks = new ArrayList<>();
     final ArrayDeque<Runnable> reads = new ArrayDeque<>();
     final ArrayDeque<Runnable> backlogReads = new ArrayDeque<>();
     final ArrayDeque<Runnable> timers = new ArrayDeque<>();
@@ -413,6 +414,7 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public void withReplica(Consumer<Replica> task) {
         // This node's replica never gets round to it.
+        replicaTasks.add(task);
     }
 
     @Override

@@ -93,6 +93,16 @@ class ServingBoundsTest {
         assertThat(greedy.received(ToClient.Failed.class)).containsExactly(new ToClient.Failed(2, 0, QueryError.BUSY));
     }
 
+    /** CORE-205. */
+    @Test
+    void manyConnectionsStatusQueriesAreOneTaskForTheReplica() {
+        for (int i = 0; i < 100; i++) {
+            node.connect(node.customs).ask(new ToNode.StatusQuery(1, true));
+        }
+
+        assertThat(node.replicaTasks).hasSize(1);
+    }
+
     @Test
     void aStalledShardHoldsABoundedBacklogAndStartsAfresh() {
         modest.withCredit().subscribe(2, 0);

@@ -168,6 +168,7 @@ public final class NodeAssembly {
         standings = new StandingRelay(seat, settings.keys.signing(), platform, peers, queries, this::report);
         serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
+        serving.setLostPartitions(replica.gauges().partitionsWithLostBatches());
         platform.loadEvidence().forEach(replica::onEvidence);
     }
 
@@ -409,6 +410,7 @@ public final class NodeAssembly {
         @Override
         public void recoveryLearned(JournalRecord.RecoveryStatus recovery) {
             serving.recoveryLearned(recovery);
+            queries.add(own -> serving.setLostPartitions(own.gauges().partitionsWithLostBatches()));
         }
 
         @Override

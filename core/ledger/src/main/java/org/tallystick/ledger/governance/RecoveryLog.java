@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,14 +17,26 @@ import org.tallystick.ledger.roster.Roster;
  * verdict, so a replay checks no signature, and a record is judged only once somebody asks about its plan (P9).
  */
 public final class RecoveryLog {
+    /** Of the records of one number that the keys of their time have not all signed, a node judges so many. */
+    private static final int MAX_COSTLY_RECORDS = 16;
+
     private static final class Entry {
         final ApprovedRecovery recovery;
         final Roster whenLogged;
         private @Nullable Boolean isSigned;
+        private @Nullable Boolean isByPresentKeys;
 
         Entry(ApprovedRecovery recovery, Roster whenLogged) {
             this.recovery = recovery;
             this.whenLogged = whenLogged;
+        }
+
+        /** By those in use when it was logged, which takes one check for each approval at most. */
+        boolean isByPresentKeys() {
+            if (isByPresentKeys == null) {
+                isByPresentKeys = recovery.objectionIn(whenLogged) == null;
+            }
+            return isByPresentKeys;
         }
 
         boolean isSigned() {
@@ -47,9 +60,18 @@ public final class RecoveryLog {
         return listed(plan::equals).map(entry -> entry.recovery).findFirst();
     }
 
-    /** Those of one group with that number, in the order of the log. */
+    /** Those of one group with that number, for a replica's thread. Behind many forgeries it may miss one that retired keys have signed. */
     public Stream<ApprovedRecovery> numbered(int group, int number) {
-        return listed(plan -> plan.group() == group && plan.number() == number).map(entry -> entry.recovery);
+        var found = new LinkedHashMap<RecoveryPlan, ApprovedRecovery>();
+        int costly = 0;
+        for (Entry entry : entries) {
+            RecoveryPlan plan = entry.recovery.plan();
+            if (plan.group() == group && plan.number() == number && !found.containsKey(plan)
+                    && (entry.isByPresentKeys() || (costly++ < MAX_COSTLY_RECORDS && entry.isSigned()))) {
+                found.put(plan, entry.recovery);
+            }
+        }
+        return found.values().stream();
     }
 
     /** How many records it holds, signed or not. */

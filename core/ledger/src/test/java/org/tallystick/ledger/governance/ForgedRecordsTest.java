@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.ledger.governance.ScriptedGovernance.MEMBERS;
 
@@ -44,12 +45,27 @@ class ForgedRecordsTest {
 
         long replayNanos = processorNanos(() -> log.catalog.apply(batch));
 
-        long twentyChecksEach = processorNanos(() -> IntStream.range(0, 20 * RECORDS)
-                .forEach(i -> assertThat(forger.verifyingKey().verifies(new byte[2], forged))
-                        .isFalse()));
-        assertThat(replayNanos).isLessThan(twentyChecksEach);
+        assertThat(replayNanos).isLessThan(twentyChecksEachNanos());
         assertThat(log.catalog.recoveries().of(plan(1))).isEmpty();
         assertThat(log.catalog.roster().groups()).hasSize(1);
+    }
+
+    @Test
+    void norDoesItCostMoreWhenANodeLooksForItsOwnRecovery() {
+        IntStream.range(0, CHANGES).forEach(i -> log.changeAuthority(i % MEMBERS));
+        log.catalog.apply(log.batchOf(0, Stream.generate(() -> signed(1, Collections.nCopies(3, SigningKey.generate(log.random)))).limit(RECORDS).toList()));
+        ApprovedRecovery real = signed(1, log.authorities);
+        log.catalog.apply(log.batchOf(0, List.of(real)));
+
+        long searchNanos = processorNanos(() -> assertThat(log.catalog.recoveries().numbered(0, 1)).containsExactly(real));
+
+        assertThat(searchNanos).isLessThan(2 * twentyChecksEachNanos());
+    }
+
+    private long twentyChecksEachNanos() {
+        Signature forged = forger.sign(new byte[1]);
+        return processorNanos(() -> IntStream.range(0, 20 * RECORDS)
+                .forEach(i -> assertThat(forger.verifyingKey().verifies(new byte[2], forged)).isFalse()));
     }
 
     @Test

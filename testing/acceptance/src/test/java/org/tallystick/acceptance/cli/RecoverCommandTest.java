@@ -213,6 +213,7 @@ class RecoverCommandTest {
                     member,
                     "aware of its loss",
                     _ -> exchange.node(member).log().contains("that recovery 1 gave up")));
+            assertThatTheLostMessageIsNotServedBy(5);
             publish("second").succeeded();
             publish("third").succeeded();
 
@@ -233,6 +234,14 @@ class RecoverCommandTest {
         assertThat(audit.out())
                 .as("the five attested both branches, and are honest")
                 .doesNotContain("EVIDENCE");
+        assertThatTheLostMessageIsNotServedBy(6);
+    }
+
+    /** KB-12. */
+    private void assertThatTheLostMessageIsNotServedBy(int member) {
+        Result read = tally("subscribe releases --from-beginning --max 2 --idle 3 --timeout 5 --only-member " + nameOf(member));
+        assertThat(read.out()).doesNotContain("doomed");
+        assertThat(read.exitCode()).isNotZero();
     }
 
     /** The last two keep the lost batch, as if liars had fed it to them, and are then needed for a quorum. */
