@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -45,6 +46,38 @@ class HeldUpLeaderTest {
     @Test
     void aLiarCannotHandOverAPartitionAndThenHaveItsNewLeaderAccusedOverAnOldSlice() {
         group.createPartitions(MEMBERS);
+        fillTheLeadersWindow();
+
+        List<Submission> old = group.firstSlices(LIAR, HANDED_OVER, IntStream.of(0), new byte[1]);
+        liar.deliver(LEADER, new Relay(old));
+        group.runFor(2 * MILLISECOND);
+        liar.lie(new Statement.AskView(HANDED_OVER, 1, false));
+        group.runFor(10 * MILLISECOND);
+        assertThat(leader.replica.views()).containsEntry(HANDED_OVER, 1L);
+        IntStream.range(LEADER + 1, MEMBERS).forEach(member -> liar.deliver(member, new Relay(old)));
+        group.runFor(450 * MILLISECOND);
+
+        assertThat(accused).isZero();
+        assertThat(leader.height(STUCK)).isZero();
+        group.runUntil(() -> leader.height(HANDED_OVER) > 0);
+    }
+
+    @Test
+    @KnownBug("NEW-PROGRESS-22")
+    void norIsItAccusedIfSlicesWaitInManyOfItsPartitions() {
+        group.createPartitions(12 * MEMBERS);
+        fillTheLeadersWindow();
+
+        for (int n = 1; n < 12; n++) {
+            int home = LEADER + 1 + n % 3;
+            group.hosts.get(home).submit(group.firstSlices(home, STUCK + n * MEMBERS, IntStream.of(n), new byte[1]));
+        }
+        group.runFor(2_000 * MILLISECOND);
+
+        assertThat(accused).isZero();
+    }
+
+    private void fillTheLeadersWindow() {
         group.runFor(2_000 * MILLISECOND);
         group.hosts
                 .subList(LEADER, MEMBERS)
@@ -59,17 +92,5 @@ class HeldUpLeaderTest {
         leader.submit(group.firstSlices(LEADER, STUCK, IntStream.of(0), new byte[2 * Limits.KIB]));
         group.runFor(5 * MILLISECOND);
 
-        List<Submission> old = group.firstSlices(LIAR, HANDED_OVER, IntStream.of(0), new byte[1]);
-        liar.deliver(LEADER, new Relay(old));
-        group.runFor(2 * MILLISECOND);
-        liar.lie(new Statement.AskView(HANDED_OVER, 1, false));
-        group.runFor(10 * MILLISECOND);
-        assertThat(leader.replica.views()).containsEntry(HANDED_OVER, 1L);
-        IntStream.range(LEADER + 1, MEMBERS).forEach(member -> liar.deliver(member, new Relay(old)));
-        group.runFor(450 * MILLISECOND);
-
-        assertThat(accused).isZero();
-        assertThat(leader.height(STUCK)).isZero();
-        group.runUntil(() -> leader.height(HANDED_OVER) > 0);
     }
 }
