@@ -183,13 +183,15 @@ public final class StoppedReplica {
     /** The head's own proof, unless that is damaged. */
     private @Nullable CertifiedHeader lastIntactUpTo(ChainHead head) {
         int partition = head.partition();
-        long lowest = Math.max(1, Math.min(head.height(), history.startHeight(partition) + 1));
-        for (long height = head.height(); height >= lowest; height--) {
+        for (long height = head.height(); height > 0; height--) {
             try {
                 CertifiedRange last = read(partition, height - 1);
                 return CertifiedHeader.of(last, last.batches().size() - 1);
             } catch (DamagedHistoryException e) {
                 damage.putIfAbsent(partition, e);
+                if (height <= history.startHeight(partition)) {
+                    break;
+                }
             }
         }
         return null;
