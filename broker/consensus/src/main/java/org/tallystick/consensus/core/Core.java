@@ -415,6 +415,11 @@ public final class Core {
                         .allMatch(header -> header.epoch() == judgedBy.epoch());
     }
 
+    /** True if the member's word on a recovery keeps this replica from counting it towards its rejoining. */
+    public boolean awaitsRecoveryOf(int member) {
+        return amnesia.isPresent() && recoveries.isAhead(member);
+    }
+
     /**
      * A quorum had the rekey checkpoint of a change that is complete, and any quorum includes an honest one of them. But one that
      * has lost its disk since has that checkpoint again only once it has rejoined, so only those count who remember their votes.

@@ -45,7 +45,8 @@ final class Recoveries {
      * @param signers what {@link SignedRecovery#signersInUse} says of the survey's recovery
      */
     void onSurvey(int member, Heartbeat.Survey survey, int signers) {
-        stated.set(member, Math.max(stated.get(member), survey.recovery().number()));
+        // To forget its earlier word is as safe as if the network had lost that.
+        stated.set(member, survey.recovery().number());
         SignedRecovery theirs = survey.signedRecovery();
         if (theirs == null || signers == 0) {
             return;
@@ -116,7 +117,7 @@ final class Recoveries {
         return signersInUse;
     }
 
-    /** True if the member has stated, since this start, a recovery that this replica does not know. */
+    /** True if the member has last stated a recovery that this replica does not know. */
     boolean isAhead(int member) {
         return stated.get(member) > enacted().number();
     }

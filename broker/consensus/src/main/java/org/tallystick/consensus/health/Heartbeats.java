@@ -20,6 +20,9 @@ public final class Heartbeats {
     /** A survey that lists no more heights and bases than this is soon across, so it is sent as often as it is asked for. */
     private static final int SMALL_SURVEY_ENTRIES = 8192;
 
+    /** A member that has stated an unknown recovery is asked again so often, or one lie would outlast its liar. */
+    private static final int HEARTBEATS_PER_RESURVEY = 64;
+
     private final Environment env;
     private final Core core;
     private final HeightTable certified;
@@ -107,7 +110,7 @@ public final class Heartbeats {
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
             List<Height> heights = survey == null ? changed : certified.all();
-            boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
+            boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member) || (number % HEARTBEATS_PER_RESURVEY == 0 && core.awaitsRecoveryOf(peer.member));
             peer.wantsSurvey = false;
             if (survey != null && isLarge(survey, heights)) {
                 peer.largeSurveyNumber = number;
