@@ -74,8 +74,9 @@ final class GroupCommand {
                             + ", so nothing was signed. Send that file again to whoever assembled it, and tell the other members.");
         }
         if (draft.number() >= roster.groups().size() && draft.reusesAKeyOf(roster)) {
-            throw new CommandException("Nothing was signed, because one of the draft's keys is already in the roster, or has been retired."
-                    + " Each member makes new ones with `tally keys node`.");
+            throw new CommandException(
+                    "Nothing was signed, because one of the draft's keys is already in the roster, or has been retired."
+                            + " Each member makes new ones with `tally keys node`.");
         }
         RosterSignature.sign(roster, draft, member, authority).write(NewFiles.require(out), roster);
         System.out.println(

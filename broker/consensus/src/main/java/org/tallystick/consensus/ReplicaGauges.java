@@ -1,13 +1,13 @@
 package org.tallystick.consensus;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.tallystick.consensus.core.Partition;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.catchup.CatchUp;
 import org.tallystick.consensus.catchup.LostGovernance;
 import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.Lateness;

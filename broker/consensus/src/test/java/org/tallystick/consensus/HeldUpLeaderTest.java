@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 
@@ -91,6 +91,5 @@ class HeldUpLeaderTest {
                 && proposal.entries().getFirst().batch().partition() == STUCK);
         leader.submit(group.firstSlices(LEADER, STUCK, IntStream.of(0), new byte[2 * Limits.KIB]));
         group.runFor(5 * MILLISECOND);
-
     }
 }

@@ -1,20 +1,20 @@
 package org.tallystick.consensus;
 
-import java.util.Random;
-import org.tallystick.ledger.crypto.PrivateKeys;
-import java.util.function.IntFunction;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.rules.RowBudget;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.PublisherRules;
@@ -149,15 +149,19 @@ class PublisherLimitsTest {
     /** CORE-203. A log of level 2 keeps its verdicts. */
     @ParameterizedTest
     @CsvSource({"2, 16, 16, 0, 0", "3, 14, 2, 2, 14"})
-    void oneCredentialGetsHalfOfItsMembersRowsHoweverManyAreAppWide(int level, int appWide, int named, int ofNextKey, int ofOtherApp) {
+    void oneCredentialGetsHalfOfItsMembersRowsHoweverManyAreAppWide(
+            int level, int appWide, int named, int ofNextKey, int ofOtherApp) {
         var budget = new RowBudget(new SequenceTable(List.of()), SequenceTable.NEXT, _ -> 32, false, level);
         var stolen = new AppId(LIAR, "a", group.publisher(0).app().keys());
         PublicKeys nextKeys = PrivateKeys.generate(new Random(5)).publicKeys();
 
-        assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n, PublisherId.APP_WIDE))).isEqualTo(appWide);
+        assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n, PublisherId.APP_WIDE)))
+                .isEqualTo(appWide);
         assertThat(rowsTaken(budget, n -> new PublisherId(stolen, n))).isEqualTo(named);
-        assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "a", nextKeys), n))).isEqualTo(ofNextKey);
-        assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "b", nextKeys), n))).isEqualTo(ofOtherApp);
+        assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "a", nextKeys), n)))
+                .isEqualTo(ofNextKey);
+        assertThat(rowsTaken(budget, n -> new PublisherId(new AppId(LIAR, "b", nextKeys), n)))
+                .isEqualTo(ofOtherApp);
     }
 
     private static long rowsTaken(RowBudget budget, IntFunction<PublisherId> ids) {

@@ -191,7 +191,11 @@ class SharesTest {
         int registers = createRegistersOfTheBank(3);
         var cap = new SetAppBytes(group.roster.memberName(BANK), "debug", 2 * Limits.MIB);
         var motion = new Motion(BANK, 0, Retention.UNLIMITED, "", List.of(cap));
-        publish(group.newApp(BANK, "courier"), GOVERNANCE, 0, List.of(group.proposal(motion).encode()));
+        publish(
+                group.newApp(BANK, "courier"),
+                GOVERNANCE,
+                0,
+                List.of(group.proposal(motion).encode()));
 
         assertThat(mebibytesTakenFrom("debug", registers)).isEqualTo(16);
         assertThat(mebibytesTakenFrom("reader", registers)).isEqualTo(16);

@@ -1,24 +1,20 @@
 package org.tallystick.consensus;
 
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.tallystick.ledger.crypto.PrivateKeys;
-import org.tallystick.ledger.governance.AddGroup;
-import org.tallystick.ledger.roster.Address;
-import org.tallystick.ledger.roster.Charter;
-import org.tallystick.ledger.roster.Group;
-import org.tallystick.ledger.roster.NodeEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.rules.PublishRights;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Enactment;
@@ -26,7 +22,11 @@ import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.SeatChange;
 
 /** Members 2, 3 and 4 approve a new authority key and think better of it. Liars 0 and 1 have kept their signatures. */
@@ -99,13 +99,24 @@ class WithdrawnChangeTest {
     void aMemberIsNotReplacedWhileItWouldKeepItsNodeInAnAddedGroup() {
         var random = new Random(3);
         var address = new Address("localhost", 1);
-        Supplier<NodeEntry> newNode = () -> new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address);
+        Supplier<NodeEntry> newNode =
+                () -> new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address);
         var added = new Group(Stream.generate(newNode).limit(7).toList());
         byte[] terms = new Charter(1, added, List.of()).message(group.roster.exchange());
-        group.govern(new AddGroup(new Charter(1, added, group.authorities.stream().map(key -> key.sign(terms)).toList())));
+        group.govern(new AddGroup(new Charter(
+                1, added, group.authorities.stream().map(key -> key.sign(terms)).toList())));
 
-        var change = new SeatChange(1, 6, new Member("newcomer", holder.authority()), false, List.of(new SeatChange.Node(0, newNode.get())));
-        relay(group.firstSlices(1, LOG, IntStream.of(0), recordOf(new Motion(2, 1, Retention.UNLIMITED, "", List.of(new ChangeSeat(change))))));
+        var change = new SeatChange(
+                1,
+                6,
+                new Member("newcomer", holder.authority()),
+                false,
+                List.of(new SeatChange.Node(0, newNode.get())));
+        relay(group.firstSlices(
+                1,
+                LOG,
+                IntStream.of(0),
+                recordOf(new Motion(2, 1, Retention.UNLIMITED, "", List.of(new ChangeSeat(change))))));
 
         assertThat(epochInTheLog()).isZero();
         assertThat(witness.replica.status().leaderChanges()).isZero();

@@ -93,7 +93,8 @@ class WithheldCheckpointTest {
     /** KB-13. The asks stand for whatever makes honest replicas give a leader up, such as slices with bad tags. */
     @Test
     void aCheckpointIsMadeThoughNoLeaderLastsThreeSeconds() {
-        liar.sends = message -> !(message instanceof Proposal proposal && proposal.entries().getFirst().batch().isCheckpoint());
+        liar.sends = message -> !(message instanceof Proposal proposal
+                && proposal.entries().getFirst().batch().isCheckpoint());
         group.hosts.get(1).submit(List.of(liarsApp.slice(LOG, 0, List.of(new CreateTopic("topic", 1).encode()))));
         group.runFor(SECOND);
         assertThat(log()).hasSize(1);

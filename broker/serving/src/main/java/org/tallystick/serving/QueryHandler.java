@@ -1,19 +1,15 @@
 package org.tallystick.serving;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SequenceProof;
-import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Standing;

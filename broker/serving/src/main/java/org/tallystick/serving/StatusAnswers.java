@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.wire.NodeStatus;
+
 /**
  * Answers a shard's waiting status queries from one look at the replica. So however many connections ask, the replica's thread has one
  * task of theirs, and the answers that count towards a quorum do not wait behind them (P9).
@@ -77,5 +78,4 @@ final class StatusAnswers {
                 counters,
                 views);
     }
-
 }

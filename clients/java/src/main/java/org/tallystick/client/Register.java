@@ -1,7 +1,6 @@
 package org.tallystick.client;
 
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,13 +25,9 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.governance.Access;
-import org.tallystick.ledger.governance.AppSet;
-import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 

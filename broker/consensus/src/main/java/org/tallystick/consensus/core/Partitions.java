@@ -1,6 +1,5 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.ledger.governance.DecisionGrace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +19,7 @@ import org.tallystick.consensus.rules.PublishRights;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.consensus.rules.SettledHeight;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;

@@ -110,7 +110,9 @@ public final class Heartbeats {
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
             List<Height> heights = survey == null ? changed : certified.all();
-            boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member) || (number % HEARTBEATS_PER_RESURVEY == 0 && core.awaitsRecoveryOf(peer.member));
+            boolean wantsSurvey = !peer.isSurveyed
+                    || !peers.isAlive(peer.member)
+                    || (number % HEARTBEATS_PER_RESURVEY == 0 && core.awaitsRecoveryOf(peer.member));
             peer.wantsSurvey = false;
             if (survey != null && isLarge(survey, heights)) {
                 peer.largeSurveyNumber = number;

@@ -130,8 +130,7 @@ public final class Holdings {
         }
         long tableBytes = partition.tableBytesPerSlice(batch);
         boolean isOfRegisters = holdsRegisters(batch.partition());
-        partition.addRecords(
-                batch, appCounterOf(batch.partition()));
+        partition.addRecords(batch, appCounterOf(batch.partition()));
         for (int i = 0; i < batch.sliceCount(); i++) {
             int member = batch.slice(i).member();
             long bytes = RetainedBytes.costOf(batch.slice(i)) + tableBytes;

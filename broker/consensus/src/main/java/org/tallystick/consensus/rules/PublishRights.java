@@ -1,9 +1,9 @@
 package org.tallystick.consensus.rules;
 
-import org.tallystick.ledger.governance.DecisionGrace;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.FormatLevel;
@@ -48,7 +48,9 @@ public final class PublishRights {
         }
         if (slice.partition() == Catalog.GOVERNANCE_PARTITION
                 && catalog.level() >= FormatLevel.THIRD
-                && Enactment.in(slice).filter(next -> next.leavesANodeToTheLeaverIn(catalog.roster())).isPresent()) {
+                && Enactment.in(slice)
+                        .filter(next -> next.leavesANodeToTheLeaverIn(catalog.roster()))
+                        .isPresent()) {
             return false;
         }
         if (isUnrestricted(restricted)) {

@@ -1,11 +1,11 @@
 package org.tallystick.consensus.rules;
 
-import org.tallystick.ledger.log.FormatLevel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.SequenceTable;

@@ -239,7 +239,12 @@ public final class Sequences {
                 return true;
             }
             if (budget == null) {
-                budget = new RowBudget(rows, nextColumn, budgetsFor(nextColumn, governanceHeight), topic == null, catalog.levelFor(partition, governanceHeight));
+                budget = new RowBudget(
+                        rows,
+                        nextColumn,
+                        budgetsFor(nextColumn, governanceHeight),
+                        topic == null,
+                        catalog.levelFor(partition, governanceHeight));
             }
             return budget.admit(slice.publisher());
         }

@@ -382,10 +382,7 @@ public final class AdminEngine {
                                         Failure.NOT_AUTHENTIC,
                                         "Not every member has signed the charter, so nothing was sent."));
                     } else if (isNext && new AddGroup(charter).objectionIn(catalog) == null) {
-                        logCommand(
-                                new AddGroup(charter),
-                                result,
-                                (after, height) -> conclude(charter, after, result));
+                        logCommand(new AddGroup(charter), result, (after, height) -> conclude(charter, after, result));
                     } else {
                         conclude(charter, catalog, result);
                     }
@@ -403,7 +400,8 @@ public final class AdminEngine {
             return;
         }
         String why = charter.number() == groups
-                ? Objects.requireNonNullElse(new AddGroup(charter).objectionIn(catalog),
+                ? Objects.requireNonNullElse(
+                        new AddGroup(charter).objectionIn(catalog),
                         "it lists a key twice, or a signer's key has just changed. Make and sign another charter")
                 : "the next group's number is " + groups + ". Make and sign another charter";
         result.completeExceptionally(new ClientException(

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.governance.DecisionGrace;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.tallystick.client.model.TopicGrowth;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.CertifiedHeader;
@@ -55,7 +55,8 @@ public final class DecisionSpread {
                 && !decision.motion().changes().stream()
                         .allMatch(change -> change instanceof CreateTopic || change instanceof SetCreators);
         return bindsGroups
-                ? confirm(decision, "Proposal " + decision.number() + " is enacted", GroupTree.ROOT).thenCompose(this::outwaitGrace)
+                ? confirm(decision, "Proposal " + decision.number() + " is enacted", GroupTree.ROOT)
+                        .thenCompose(this::outwaitGrace)
                 : CompletableFuture.completedFuture(decision);
     }
 

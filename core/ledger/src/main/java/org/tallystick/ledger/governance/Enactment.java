@@ -1,10 +1,10 @@
 package org.tallystick.ledger.governance;
 
-import java.util.Optional;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;

@@ -1,8 +1,8 @@
 package org.tallystick.ledger.governance;
 
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -66,7 +66,9 @@ public final class RecoveryLog {
         int costly = 0;
         for (Entry entry : entries) {
             RecoveryPlan plan = entry.recovery.plan();
-            if (plan.group() == group && plan.number() == number && !found.containsKey(plan)
+            if (plan.group() == group
+                    && plan.number() == number
+                    && !found.containsKey(plan)
                     && (entry.isByPresentKeys() || (costly++ < MAX_COSTLY_RECORDS && entry.isSigned()))) {
                 found.put(plan, entry.recovery);
             }

@@ -22,7 +22,8 @@ public final class TopicCreationRules {
     private static final String BRIEF_REGISTERS = ".brief-registers";
 
     private static final int REGISTER_PARTITIONS = 8;
-    private static final Retention BRIEF_RETENTION = new Retention(Duration.ofMinutes(30).toMillis(), Retention.UNLIMITED);
+    private static final Retention BRIEF_RETENTION =
+            new Retention(Duration.ofMinutes(30).toMillis(), Retention.UNLIMITED);
 
     private TopicCreationRules() {}
 
@@ -230,7 +231,8 @@ public final class TopicCreationRules {
         return catalog.decisions()
                 .pendingChanges()
                 .map(change -> change.holder().name())
-                .filter(holder -> catalog.level() < FormatLevel.THIRD || !catalog.roster().memberNames().contains(holder))
+                .filter(holder -> catalog.level() < FormatLevel.THIRD
+                        || !catalog.roster().memberNames().contains(holder))
                 .filter(newcomer -> isStrict ? resemblesNamespaceOf(newcomer, name) : name.startsWith(newcomer + "."))
                 .findFirst()
                 .map(newcomer -> "the name is in the namespace of " + newcomer + ", whose admission has been proposed")

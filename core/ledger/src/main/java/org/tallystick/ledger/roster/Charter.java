@@ -66,7 +66,8 @@ public record Charter(int number, Group group, List<Signature> signatures) imple
 
     /** For a group that the roster does not have yet. A retired key may be in any hands, so it must never come back. */
     public boolean reusesAKeyOf(Roster roster) {
-        return group.nodes().stream().anyMatch(node -> roster.hasEverListed(node.keys().signing()));
+        return group.nodes().stream()
+                .anyMatch(node -> roster.hasEverListed(node.keys().signing()));
     }
 
     private boolean hasAllOf(List<Member> members) {

@@ -1,6 +1,5 @@
 package org.tallystick.ledger.roster;
 
-import org.tallystick.ledger.crypto.VerifyingKey;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
+import org.tallystick.ledger.crypto.VerifyingKey;
 
 /**
  * Who runs the exchange, with which keys, and who did before. It is the only thing a client has to trust. It grows in two
@@ -130,7 +130,8 @@ public final class Roster {
 
     /** True if any node or authority has or has had this signing key. */
     public boolean hasEverListed(VerifyingKey key) {
-        return seatHistory.isNamedByAChange(key) || seatHistory.firstKeysWith(firstGroups).contains(key);
+        return seatHistory.isNamedByAChange(key)
+                || seatHistory.firstKeysWith(firstGroups).contains(key);
     }
 
     /** All that either knows: the more groups, and the later epoch that comes with its proofs. It is this one, if that is all. */

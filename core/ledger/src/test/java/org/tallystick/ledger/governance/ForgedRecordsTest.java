@@ -1,6 +1,5 @@
 package org.tallystick.ledger.governance;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.ledger.governance.ScriptedGovernance.MEMBERS;
 
@@ -8,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,11 +53,16 @@ class ForgedRecordsTest {
     @Test
     void norDoesItCostMoreWhenANodeLooksForItsOwnRecovery() {
         IntStream.range(0, CHANGES).forEach(i -> log.changeAuthority(i % MEMBERS));
-        log.catalog.apply(log.batchOf(0, Stream.generate(() -> signed(1, Collections.nCopies(3, SigningKey.generate(log.random)))).limit(RECORDS).toList()));
+        log.catalog.apply(log.batchOf(
+                0,
+                Stream.generate(() -> signed(1, Collections.nCopies(3, SigningKey.generate(log.random))))
+                        .limit(RECORDS)
+                        .toList()));
         ApprovedRecovery real = signed(1, log.authorities);
         log.catalog.apply(log.batchOf(0, List.of(real)));
 
-        long searchNanos = processorNanos(() -> assertThat(log.catalog.recoveries().numbered(0, 1)).containsExactly(real));
+        long searchNanos = processorNanos(
+                () -> assertThat(log.catalog.recoveries().numbered(0, 1)).containsExactly(real));
 
         assertThat(searchNanos).isLessThan(2 * twentyChecksEachNanos());
     }
@@ -65,7 +70,8 @@ class ForgedRecordsTest {
     private long twentyChecksEachNanos() {
         Signature forged = forger.sign(new byte[1]);
         return processorNanos(() -> IntStream.range(0, 20 * RECORDS)
-                .forEach(i -> assertThat(forger.verifyingKey().verifies(new byte[2], forged)).isFalse()));
+                .forEach(i -> assertThat(forger.verifyingKey().verifies(new byte[2], forged))
+                        .isFalse()));
     }
 
     @Test

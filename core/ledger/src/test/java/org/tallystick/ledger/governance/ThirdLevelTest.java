@@ -1,7 +1,10 @@
 package org.tallystick.ledger.governance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,8 +17,6 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.SeatChange;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedClass;
 
 /** Rules of the governance log that level 3 has mended. Each test also shows that a log of level 2 keeps its verdicts. */
 @ParameterizedClass
@@ -34,7 +35,11 @@ class ThirdLevelTest {
     void aCharterCannotBringARetiredKeyBack() {
         Group group = log.newGroup();
         for (NodeEntry node : List.of(group.node(0), log.newNode())) {
-            assertThat(log.log(0, log.enactmentOf(changeOfSeatZero(log.catalog.roster().members().get(0), node)))).isEmpty();
+            assertThat(log.log(
+                            0,
+                            log.enactmentOf(changeOfSeatZero(
+                                    log.catalog.roster().members().get(0), node))))
+                    .isEmpty();
         }
 
         assertThat(hasEffect(charterOf(group))).isEqualTo(!isMended);
@@ -55,9 +60,12 @@ class ThirdLevelTest {
     /** CORE-201. */
     @Test
     void aPendingChangeOfKeysLeavesTheMemberItsNames() {
-        log.propose(1, new ChangeSeat(changeOfSeatZero(log.catalog.roster().members().get(0), log.newNode())));
+        log.propose(
+                1,
+                new ChangeSeat(changeOfSeatZero(log.catalog.roster().members().get(0), log.newNode())));
 
-        assertThat(hasEffect(new CreateTopic("member0-releases-0-changelog", 1))).isEqualTo(isMended);
+        assertThat(hasEffect(new CreateTopic("member0-releases-0-changelog", 1)))
+                .isEqualTo(isMended);
     }
 
     /** CORE-207. */
@@ -65,7 +73,9 @@ class ThirdLevelTest {
     @CsvSource({"RETENTION, 604800000", "TOPICS, 0", "PARTITIONS, 0"})
     void noLimitKeepsAMemberFromItsRegisters(Limit limit, long value) {
         Motion motion = log.propose(0, new SetLimit(limit, "", value));
-        List.of(1, 2).forEach(member -> assertThat(log.log(member, log.vote(motion, member, true))).isEmpty());
+        List.of(1, 2)
+                .forEach(member -> assertThat(log.log(member, log.vote(motion, member, true)))
+                        .isEmpty());
         String name = TopicCreationRules.registersOf("member0");
 
         assertThat(hasEffect(new CreateTopic(name, 100, Retention.FOREVER))).isFalse();
@@ -77,11 +87,13 @@ class ThirdLevelTest {
     }
 
     private SeatChange changeOfSeatZero(Member holder, NodeEntry node) {
-        return new SeatChange(log.catalog.roster().epoch() + 1, 0, holder, false, List.of(new SeatChange.Node(0, node)));
+        return new SeatChange(
+                log.catalog.roster().epoch() + 1, 0, holder, false, List.of(new SeatChange.Node(0, node)));
     }
 
     private AddGroup charterOf(Group group) {
         byte[] message = new Charter(1, group, List.of()).message(log.exchange);
-        return new AddGroup(new Charter(1, group, log.authorities.stream().map(key -> key.sign(message)).toList()));
+        return new AddGroup(new Charter(
+                1, group, log.authorities.stream().map(key -> key.sign(message)).toList()));
     }
 }

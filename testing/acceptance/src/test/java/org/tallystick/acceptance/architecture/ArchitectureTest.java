@@ -192,6 +192,7 @@ class ArchitectureTest {
                         "SignedStanding",
                         "Routes",
                         "NodeReport",
+                        "SupplyFile",
                         "ApprovedRecovery$Approval");
     }
 

@@ -239,7 +239,8 @@ class RecoverCommandTest {
 
     /** KB-12. */
     private void assertThatTheLostMessageIsNotServedBy(int member) {
-        Result read = tally("subscribe releases --from-beginning --max 2 --idle 3 --timeout 5 --only-member " + nameOf(member));
+        Result read = tally(
+                "subscribe releases --from-beginning --max 2 --idle 3 --timeout 5 --only-member " + nameOf(member));
         assertThat(read.out()).doesNotContain("doomed");
         assertThat(read.exitCode()).isNotZero();
     }

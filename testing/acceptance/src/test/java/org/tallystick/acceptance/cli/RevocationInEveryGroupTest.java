@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.tallystick.ledger.governance.DecisionGrace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
