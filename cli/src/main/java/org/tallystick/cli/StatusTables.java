@@ -131,7 +131,7 @@ final class StatusTables {
                     address,
                     MaintenanceText.standing(status),
                     conduct,
-                    GroupHealth.votes(status) ? "yes" : "NO",
+                    !GroupHealth.votes(status) ? "NO" : status.hasSteppedDown() ? "SLOWLY" : "yes",
                     status.longestWaitMillis() / 1000 + " s",
                     status.counters().getOrDefault("rebuild.batches-behind", 0L),
                     peers + "/" + (roster.members().size() - 1),

@@ -518,6 +518,18 @@ class LeaderHealthTest {
         assertThat(home.replica.status().voting()).containsExactly(true, true, true, true, true, true, false);
     }
 
+    @Test
+    void butNotOfOneWhoseDiskStillTakesNothing() {
+        MemoryGroup.Host stuck = group.hosts.get(4);
+        stuck.replica.setStoreFull(true);
+
+        trade(2 * SECOND);
+
+        assertThat(stuck.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+        assertThat(stuck.replica.status().hasSteppedDown()).isFalse();
+        assertThat(home.replica.status().voting().get(4)).isFalse();
+    }
+
     private void loseOneAndHaveTwoStepDown() {
         group.hosts.get(6).reaches = (_, _) -> false;
         List<MemoryGroup.Host> away = group.hosts.subList(4, 6);

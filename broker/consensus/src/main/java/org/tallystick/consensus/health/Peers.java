@@ -192,7 +192,7 @@ public final class Peers {
         shortage.update(isCaughtUp(), beats.isSelfMissedByAQuorum());
         Standing next = isCaughtUp() && shortage.isAway() ? Standing.CATCHING_UP : byHeights;
         isSelfFit = next == Standing.CURRENT && remembersItsVotes && !refusesToLead;
-        hasSelfSteppedDown = isCaughtUp() && shortage.isAway() && remembersItsVotes && !refusesToLead;
+        hasSelfSteppedDown = isCaughtUp() && shortage.isAwayButVotes() && remembersItsVotes && !refusesToLead;
         if (next != standing) {
             standing = next;
             env.effects().standingChanged(next);

@@ -91,6 +91,11 @@ public final class Shortage {
         return isShort() || isUnheard;
     }
 
+    /** A node casts no vote while its disk takes no batches, and none that counts while a quorum misses it. */
+    boolean isAwayButVotes() {
+        return isShort() && !disk.isBehind() && !isUnheard;
+    }
+
     private boolean isShort() {
         return env.now() < awayUntil;
     }
