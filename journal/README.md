@@ -265,3 +265,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-seventh-promise-check](the-seventh-promise-check.md) | The seventh promise check |
 | [the-eighth-promise-check](the-eighth-promise-check.md) | The eighth promise check |
 | [the-ninth-promise-check](the-ninth-promise-check.md) | The ninth promise check |
+| [testing-the-fixes-of-positions](testing-the-fixes-of-positions.md) | The fixes of saved positions and of the client, with eight finds. |
+| [testing-the-fixes-of-the-node](testing-the-fixes-of-the-node.md) | The fixes of the node and of its status, and the upgrade to level 3. |
+| [testing-the-gateways-fixes](testing-the-gateways-fixes.md) | The fixes of the gateway and the library at a7631cffa, with three finds. |
+| [testing-the-core-under-load](testing-the-core-under-load.md) | The nodes, the library and the commands at a7631cffa, with four recorded runs and nine finds. |
+| [testing-recoveries-from-stores](testing-recoveries-from-stores.md) | Recoveries, upgrades and cold history at a7631cffa, with eight finds. |
+| [showing-the-open-bugs](showing-the-open-bugs.md) | Tests for open bugs, of which most had only been read, and one that did not repeat. |

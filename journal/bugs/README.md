@@ -338,6 +338,11 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
+| [bug-core-402](bug-core-402.md) | CORE-402: on a slow line, `tally subscribe --idle` exits 0 in the middle of a backlog |
+| [bug-core-403](bug-core-403.md) | CORE-403: a running client gives a topic's old readers and retention for ever, and finds a deleted topic |
+| [bug-core-405](bug-core-405.md) | CORE-405: on a line of 256 kbit/s, a publisher with a megabyte to send stops making progress |
+| [bug-core-407](bug-core-407.md) | CORE-407: a subscriber never gets past a batch that takes over a minute on its line |
+| [bug-lib-506](bug-lib-506.md) | LIB-506: with clocks a minute apart, the older process of a named ID fences the newer |
 
 ## The Kafka gateway
 
@@ -459,6 +464,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-r3](bug-gw-r3.md) | GW-R3: with a short retention, a retry could be logged again |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
+| [bug-new-kafka-94](bug-new-kafka-94.md) | NEW-KAFKA-94: kafkajs doubles a record with a key when its topic grows (open) |
 
 ## Commands, governance and recovery
 
@@ -534,6 +540,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-203](bug-ops-203.md) | OPS-203: once a member was replaced, nobody could sign the last recovery again |
 | [bug-ops-212](bug-ops-212.md) | OPS-212: `sign` showed no lost decisions although a receipt proved them |
 | [bug-ops-211](bug-ops-211.md) | OPS-211: one member could steer a recovery by emptying the others' copies of the governance log |
+| [bug-ops-406](bug-ops-406.md) | OPS-406: `tally subscribe --idle` never ends while no member serves a partition |
 
 ## Tests, benchmarks and the promise check
 

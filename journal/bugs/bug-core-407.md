@@ -1,0 +1,13 @@
+# CORE-407: a subscriber never gets past a batch that takes over a minute on its line
+
+A model that tested the core and had not written it found this, on four unchanged nodes and separate client processes.
+
+**The promise.** C12 says that a subscriber gets every acknowledged message in the end. No user document names a least speed for its line.
+
+**How it showed.** A topic held one message of 1 MB, and all nodes were well. Over 128 kbit/s, which carries it in about 65 s, `tally subscribe` had printed nothing after 330 s. It went from member to member, and called each frozen or down. It showed in 3 of 3 runs. In one run over 64 kbit/s, a reader of messages of 1 KB got 64 of them in 240 s. The kernel's token bucket shaped the client's line, in a network namespace of the test's own.
+
+**The control.** Over 512 kbit/s it was printed after 33 s.
+
+**The cause.** The transport ends a connection whose large frame is unfinished after `LARGE_FRAME_TIMEOUT_MICROS`, however steadily it arrives. `HedgeDelay.allowLongerMessages` stops at the same minute, and the next member sends the batch from its start. A batch may have 2 MiB, and other members' publishers decide that, so by calculation any reader below about 280 kbit/s can be stopped.
+
+**State.** It is open, and no fix has been tried. `SlowLineTest` has its marked test.
