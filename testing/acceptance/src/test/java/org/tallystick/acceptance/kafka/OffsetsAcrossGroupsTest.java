@@ -85,8 +85,8 @@ class OffsetsAcrossGroupsTest {
         assertThat(resumed("ahead", 0)).as("once it has read the new records").isEqualTo(10);
     }
 
-    @Test
     @KnownBug("NEW-GATEWAY-1")
+    @Test
     void aConsumerThatRunsThroughTheLossAndReconnectsSkipsNothing() throws IOException {
         createTopicIn(1);
         publish(5);
