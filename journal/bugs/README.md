@@ -372,6 +372,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-hist-201](bug-hist-201.md) | HIST-201: a standby whose clock was ahead logged records twice |
 | [bug-gw-206](bug-gw-206.md) | GW-206: a replaced gateway woke and logged stale records |
 | [bug-gw-210](bug-gw-210.md) | GW-210: a standby that was cut off held up new clients |
+| [bug-gw-209](bug-gw-209.md) | GW-209: one Kafka user could lock the others out of the member's registers |
 | [bug-gw-402](bug-gw-402.md) | GW-402: kafkajs stays with a frozen gateway |
 | [bug-kc-25](bug-kc-25.md) | KC-25: one wide range could retire an app's registers for ever |
 | [bug-kc-12](bug-kc-12.md) | KC-12: one user's requests could exhaust the gateway's heap |

@@ -11,3 +11,5 @@
 **Tests.** `ResumedOffsetsTest#aLagThatIsNotKnownIsNotShownAsZero`.
 
 **Cost.** None.
+
+**The same mistake in probes.** A probe took the end of its stream for an idle gateway, so a dead one behind a proxy passed for running. It now counts as silent, which `PeerProbesTest` shows.
