@@ -54,7 +54,7 @@ class DevAndDemoTest {
             assertThat(stale.err()).contains("possibly stale");
             assertThat(askConsole(dev)).contains("\"exchange\":\"tidewater\"");
 
-            try (TallyProcess _ = start("node exchange/south-port/node.json")) {
+            try (TallyProcess _ = start("node exchange/south-port/node.json").awaitOutput("listens for peers")) {
                 start("publish cargo --timeout 120")
                         .type("back again\n")
                         .finish()
