@@ -53,6 +53,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Revoke;
@@ -422,11 +423,14 @@ class GatewayTest {
             String answer = rawKafkaClient.produce(topic, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "allowed"));
             assertThat(answer).isEqualTo("0");
             var revocation = new Revoke(gatewayRig.exchange.roster().memberName(3), "stolen", null);
-            gatewayRig
-                    .client
-                    .governance()
-                    .propose(gatewayRig.exchange.authority(3), "stolen", revocation)
-                    .join();
+            // The call completes only after the voters' grace, when the gateway has long heard.
+            Governance governance = gatewayRig.client.governance();
+            long revisedBefore =
+                    governance.read(Catalog::revisedAtHeight).join().value();
+            var confirmed = governance.propose(gatewayRig.exchange.authority(3), "stolen", revocation);
+            while (governance.read(Catalog::revisedAtHeight).join().value() == revisedBefore) {
+                assertThat(confirmed).isNotCompletedExceptionally();
+            }
 
             // The members learn of it one by one, and log what comes until then.
             int sequence = 0;
@@ -439,6 +443,7 @@ class GatewayTest {
             assertThat(rawKafkaClient.produce(
                             topic, RawKafkaClient.records(Compression.NONE, 1, 0, sequence, "under way")))
                     .isEqualTo("TOPIC_AUTHORIZATION_FAILED");
+            confirmed.join();
         }
     }
 
