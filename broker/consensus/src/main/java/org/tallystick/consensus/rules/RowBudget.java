@@ -72,8 +72,9 @@ public final class RowBudget {
             return rowsOf(key.name(), key.signer()) < budget;
         }
         int appWide = rowsOf(key.name(), PublisherId.APP_WIDE_SIGNER);
-        return appWide + rowsOf(key.name(), publisher.signer()) < budget
-                && (key.signer() != PublisherId.APP_WIDE_SIGNER || appWide < budget - budget / 8);
+        int own = publisher.signer() == PublisherId.APP_WIDE_SIGNER ? 0 : rowsOf(key.name(), publisher.signer());
+        return appWide + own < budget
+                && (publisher.expiresAtMillis() != PublisherId.APP_WIDE || appWide < budget - budget / 8);
     }
 
     private int rowsOf(long name, long signer) {

@@ -5,6 +5,7 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -100,7 +101,8 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
      */
     public boolean leavesANodeToTheLeaverIn(Roster roster) {
         return change().replacesAMemberOf(roster)
-                && change().nodes().size() < roster.groups().size();
+                && IntStream.range(roster.foundingGroups(), roster.groups().size())
+                        .anyMatch(added -> change().nodeIn(added) == null);
     }
 
     private boolean isWithdrawn(Decision decision, long height) {
