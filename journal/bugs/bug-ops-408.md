@@ -11,3 +11,5 @@
 **Cost and limits.** With cold history, one needless range may be fetched.
 
 **Test.** `ColdFolderTest.norDoesATrimMakeItForgetTheRestOfAHole`.
+
+**What remains.** On real processes a node was still ready with two holes. By reading, a trim that overtakes a repair or the survey drops the hole too. Keep the store until `tally audit` passes.
