@@ -551,6 +551,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-8](bug-rev-8.md) | REV-8: a wiped member that never rejoined could pass the simulator |
 | [bug-rev-11](bug-rev-11.md) | REV-11: the promise check ignored a last reader that had died |
 | [bug-ci-203](bug-ci-203.md) | CI-203: a test's bare client waited for ever at a node that had stepped down |
+| [bug-ci-205](bug-ci-205.md) | CI-205: a test waited for a resume point that the node had already stored |
 | [bug-ci-204](bug-ci-204.md) | CI-204: a node that a test had started again never came up |
 | [bug-ci-202](bug-ci-202.md) | CI-202: a race in kafkajs failed a test of the gateway |
 | [bug-chk-2](bug-chk-2.md) | CHK-2: a dead or censoring leader kept out every message whose ID had under a minute to live |

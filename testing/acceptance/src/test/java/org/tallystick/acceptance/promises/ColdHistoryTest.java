@@ -3,6 +3,7 @@ package org.tallystick.acceptance.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,9 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -75,15 +78,14 @@ class ColdHistoryTest {
                         .receipt());
             }
             Path cold = LocalColdStores.folderOf(nodes.folder(), REBUILDER, 0);
-            long writtenMillis = System.currentTimeMillis();
 
             try (var load = Load.start(trial, trial.createTopic("releases", 7))) {
                 String resumePoint = "%08x/resume".formatted(trial.idOf(archive));
                 Wait.until(
                         "it had a resume point",
                         () -> filesIn(cold).stream()
-                                .anyMatch(file -> file.endsWith(resumePoint)
-                                        && file.toFile().lastModified() > writtenMillis + 3000));
+                                .anyMatch(
+                                        file -> file.endsWith(resumePoint) && messagesBefore(file) == 1 + ARCHIVE_MIB));
                 trial.during(trial.begin(Fault.TAMPER, LIAR), () -> {
                     trial.during(trial.begin(Fault.WIPE, REBUILDER), load::awaitProgress);
                     assertThat(counter(awaitVoting(nodes), "rebuild.bytes-fetched"))
@@ -233,6 +235,15 @@ class ColdHistoryTest {
     }
 
     /** The node may be renaming files meanwhile, which {@link Files#walk} does not bear. */
+    private static long messagesBefore(Path resumePoint) {
+        try {
+            return ChainHead.read(new ByteReader(Files.readAllBytes(resumePoint)))
+                    .nextOffset();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static List<Path> filesIn(Path path) {
         String[] names = path.toFile().list();
         return names == null
