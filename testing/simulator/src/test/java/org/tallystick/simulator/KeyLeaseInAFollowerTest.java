@@ -41,6 +41,8 @@ class KeyLeaseInAFollowerTest {
         Topic topic = asTheOwner(client -> client.createTopic(new CreateTopic("sealed", 1).encrypted()))
                 .topic();
         assertThat(topic.groups()).containsExactly(1);
+        // A checkpoint of the governance log is due, and would by itself make the publisher ask a quorum.
+        exchange.runFor(120 * World.SECOND);
         var sender = new TestPublisher(exchange, exchange.newApp(0, "teller"), PublisherOptions.DEFAULT);
         sender.send(topic, 0, "first").await();
 
