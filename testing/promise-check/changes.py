@@ -58,9 +58,9 @@ def loss(rig: Rig, rate: int = 100) -> Verdict:
 
 
 def backlog(rig: Rig, rate: int = 160, outage: int = 25, recovers: int = 1) -> Verdict:
-    """Kafka's producers live through an outage, a restart of the gateway and a recovery. Records may fail, but must not wait."""
+    """Kafka's producers live through an outage, a restart of the gateway and a recovery. No record may fail."""
     light(rig, rate)
-    kafka(rig, patient=not recovers)
+    kafka(rig, patient=True)
     with rig.fault("outage", halts=True):
         rig.kill(ALL)
         rig.hold(outage, no_quorum=True)
@@ -115,13 +115,19 @@ def rekey(rig: Rig, rate: int = 160, rounds: int = 4, lying: int = 1) -> Verdict
     kafka(rig, patient=False, app="front", rekeyed=1)
     rig.client("cells.0", "cells", who=7500, topic="long0", wide=1, app="keeper")
 
-    def revoke() -> None:
+    def revoke(*why: str) -> None:
         for app, m in apps:
-            rig.must("credential", "revoke", app, "--key", keys_of(rig, app, m)[-2], *rig.authority(m), "--timeout", 90)
+            old = keys_of(rig, app, m)[-2]
+            rig.must("credential", "revoke", app, "--key", old, *why, *rig.authority(m), "--timeout", 90)
+
+    def expect_one_stop_for_each_of(leaks: int) -> None:
+        stops = (rig.dir / "kafka.log").read_text().count(" CONFIRMED ")
+        rig.expect("K16", stops <= leaks, f"a group's offsets had to be confirmed {stops} times after {leaks} leaks")
 
     for turn in range(rounds):
         rig.lie(["stale", "tamper"])
         sleep(10)
+        expect_one_stop_for_each_of((turn + 1) // 2)
         for app, m in apps:
             (rig.exchange / f"{app}.profile").unlink()
             rig.issue(app, m)
@@ -141,8 +147,9 @@ def rekey(rig: Rig, rate: int = 160, rounds: int = 4, lying: int = 1) -> Verdict
         rig.await_well()
         await_acks(rig, 4)
         if turn % 2:
-            revoke()
+            revoke("--replaced")
     calm(rig)
+    expect_one_stop_for_each_of((rounds + 1) // 2)
     return rig.finish()
 
 

@@ -150,9 +150,8 @@ def bulk(rig: Rig, rate: int = 50, producers: int = 3, count: int = 1000, heap: 
     rig.lasting.add("gateway")
     rig.background("gateway", "gateway", *rig.as_app("app1"), heap=f"{heap}m")
     await_line(rig, "gateway", "ready")
-    load_through(rig, (3, 3, 3, 3), 1000, producers, count)
-    # After 5 s batches are refused. Kafka's Java client sends them again in reverse, so it may have only one under way.
-    load_through(rig, (3, 12, 3, 9), 1, producers, count)
+    for flights in (1000, 1):
+        load_through(rig, (3, 12, 3, 9), flights, producers, count)
     return rig.finish()
 
 

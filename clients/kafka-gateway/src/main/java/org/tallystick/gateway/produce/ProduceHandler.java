@@ -309,9 +309,16 @@ public final class ProduceHandler {
                 .thenApply(its -> ConnectorPasswords.requireNoneIn(batch.contents(), its));
         return deadline.isNever()
                 ? found
-                : found.thenCompose(its -> waits.unlessSilent(
-                                its.groupOf(index), quorumOf(its, index).confirm(), QuorumCheck::notSent)
-                        .thenApply(_ -> its));
+                : found.thenCompose(its ->
+                        awaitQuorum(its.groupOf(index), batch, deadline, waits).thenApply(_ -> its));
+    }
+
+    /** P2: Kafka's Java client sends refused batches again in reverse. So those that no numbers keep in order get all of their time. */
+    private CompletableFuture<Void> awaitQuorum(int group, IncomingBatch batch, Deadline deadline, GroupWaits waits) {
+        QuorumCheck quorum = app.quorumOf(group, thread);
+        return batch.sender() == ClientSoftware.JAVA && !batch.isIdempotent()
+                ? quorum.confirmUnless(deadline::hasPassed)
+                : waits.unlessSilent(group, quorum.confirm(), QuorumCheck::notSent);
     }
 
     private QuorumCheck quorumOf(Topic topic, int index) {

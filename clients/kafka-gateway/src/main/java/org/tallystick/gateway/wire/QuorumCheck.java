@@ -3,6 +3,7 @@ package org.tallystick.gateway.wire;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -59,6 +60,16 @@ public final class QuorumCheck {
             }
         }
         return verdict;
+    }
+
+    /** As {@link #confirm}, but it waits through an outage until the batch is given up. */
+    public CompletableFuture<Void> confirmUnless(BooleanSupplier isGivenUp) {
+        return confirm()
+                .exceptionallyComposeAsync(
+                        error -> isGivenUp.getAsBoolean()
+                                ? CompletableFuture.failedFuture(error)
+                                : confirmUnless(isGivenUp),
+                        CompletableFuture.delayedExecutor(QUESTION_GAP_MILLIS, TimeUnit.MILLISECONDS, timers));
     }
 
     public static NotEnoughReplicasException notSent() {

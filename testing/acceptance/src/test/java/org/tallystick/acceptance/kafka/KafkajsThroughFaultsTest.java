@@ -49,9 +49,12 @@ class KafkajsThroughFaultsTest {
                         line -> assertThat(line).startsWith(kind + FLAWLESS));
     }
 
+    /** Six cuts without an answer between them would use up a send's tries, had the cuts not waited for it. */
     @Test
     void norDoesOneWhenAllConnectionsAreCutAgainAndAgain() {
-        assertThat(play("cuts.js", "plain")).hasSize(2).allMatch(line -> line.contains(FLAWLESS));
+        assertThat(play("cuts.js", "plain"))
+                .hasSize(2)
+                .allMatch(line -> line.contains(FLAWLESS) && line.matches(".* silences: [0-5]"));
     }
 
     /** The guide names the three doubles as exceptions. Kafka's own broker has them too. */

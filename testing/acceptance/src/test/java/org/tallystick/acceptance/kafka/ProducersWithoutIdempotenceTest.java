@@ -9,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.compress.Compression;
@@ -101,6 +103,37 @@ class ProducersWithoutIdempotenceTest {
         assertThat(gatewayRig.log(topic))
                 .map(Message::text)
                 .containsExactlyInAnyOrder("before", "pay 4711", "unanswered", "after");
+    }
+
+    /** Kafka's Java client sends refused batches again in reverse. */
+    @Test
+    void aJavaProducerKeepsItsOrderThroughAStallThatIsShorterThanItsTimeout() throws Exception {
+        List<String> payments =
+                IntStream.range(0, 32).mapToObj(number -> "pay " + number).toList();
+        try (var producer = gatewayRig.producer("enable.idempotence=false", "request.timeout.ms=100000")) {
+            producer.send(new ProducerRecord<>(topic, "before")).get();
+            ActiveFault stall = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
+            try {
+                Thread.sleep(4_000);
+                for (String payment : payments) {
+                    producer.send(new ProducerRecord<>(topic, payment));
+                    Thread.sleep(250);
+                }
+            } finally {
+                stall.end();
+            }
+            producer.flush();
+            gatewayRig.exchange.awaitCurrent();
+
+            assertThat(gatewayRig.log(topic).stream().skip(1))
+                    .map(Message::text)
+                    .isEqualTo(payments);
+            // An even number of retries would have restored the order by luck.
+            assertThat(producer.metrics().values())
+                    .filteredOn(metric -> metric.metricName().name().equals("record-retry-total"))
+                    .isNotEmpty()
+                    .allMatch(metric -> metric.metricValue().equals(0.0));
+        }
     }
 
     /**

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +19,8 @@ import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.NodeMain;
 import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.local.LocalNode;
 
 /** The members vote in a level that these nodes lack. `tally` would refuse to sign that, so the votes go through the library. */
 class UnknownLevelTest {
@@ -30,11 +32,9 @@ class UnknownLevelTest {
                 sample.exchange.await(
                         node, "at level 2", status -> status.counters().getOrDefault("format.level", 0L) == 2);
             }
-            List<Process> processes = sample.exchange.nodes().stream()
-                    .map(node -> node.process().orElseThrow())
-                    .toList();
-            CompletableFuture<?> anyExit = CompletableFuture.anyOf(
-                    processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new));
+            List<LocalNode> nodes = sample.exchange.nodes();
+            List<Process> processes =
+                    nodes.stream().map(node -> node.process().orElseThrow()).toList();
             ExchangeFolder files = sample.exchange.folder();
             Digest exchange = files.roster().exchange();
             try (var client = TallyClient.connect(files.profileFile(), ClientOptions.DEFAULT)) {
@@ -55,14 +55,28 @@ class UnknownLevelTest {
                     }
                 }
 
-                // A node that stops may take the certificate with it, and no upgraded peer is here to show it to the
-                // rest.
-                var first = (Process) anyExit.get(2, TimeUnit.MINUTES);
-                assertThat(first.exitValue()).isEqualTo(NodeMain.EXIT_MISCONFIGURED);
-                assertThat(sample.exchange.node(processes.indexOf(first)).log())
-                        .contains("the members voted in format level 4")
-                        .doesNotContain("\tat ");
+                // A node that stops may take the certificate with it. The rest make another while they are a quorum.
+                var tooFewAreLeft = new CountDownLatch(2);
+                processes.forEach(process -> process.onExit().thenRun(tooFewAreLeft::countDown));
+                assertThat(tooFewAreLeft.await(2, TimeUnit.MINUTES)).isTrue();
             }
+            for (LocalNode node : nodes) {
+                if (!isStillAtTheLatestLevel(sample.exchange, nodes.indexOf(node))) {
+                    Process ended = processes.get(nodes.indexOf(node)).onExit().get(2, TimeUnit.MINUTES);
+                    assertThat(ended.exitValue()).isEqualTo(NodeMain.EXIT_MISCONFIGURED);
+                    assertThat(node.log()).contains("the members voted in format level 4");
+                }
+                assertThat(node.log()).doesNotContain("\tat ");
+            }
+        }
+    }
+
+    private static boolean isStillAtTheLatestLevel(LocalExchange exchange, int node) {
+        try {
+            return exchange.await(node, "heard", _ -> true).counters().getOrDefault("format.level", 0L)
+                    == FormatLevel.LATEST;
+        } catch (IllegalStateException hasEnded) {
+            return false;
         }
     }
 }
