@@ -6,6 +6,8 @@
 
 **Fix.** A standby answers too, unless a peer has seen a later growth. Each gateway keeps the list of all topics from its last look, and answers from that in an outage. kafka-python had shown the closed connection of [SPEC-6](bug-spec-6.md) as an empty list.
 
+A gateway that had never reached a member had no list. kafka-python shows every failure of that request as an empty one, but reports a failure of its first handshake. So after 7 s such a gateway closes each connection at the handshake or the login, until a member has answered. A kafka-python with a fixed `api_version` and no login makes no handshake, and shows the closed connection as it shows any broker's.
+
 **Cost.** While the holder's claim is confirmed and group 0 does not answer the standby, that still refuses a topic which it has not yet seen. It could not tell [a cut](bug-gw-210.md) from an outage.
 
-**Test.** `TopicsAsToldTest.soDoesTheStandby` and `itGivesThoseThatItHasSeen`.
+**Test.** `TopicsAsToldTest.soDoesTheStandby` and `itGivesThoseThatItHasSeen`, and `AppsOfAGatewayTest.aGatewayThatHasNeverReachedAMemberLetsNoClientIn`.

@@ -12,7 +12,11 @@ Two simpler fixes were rejected. To note the time of a refresh when it succeeds 
 
 **Cost.** Metadata takes a round trip to the members, which requests share, and each app asks once more every 2 s. Without a quorum it takes up to 0.4 s more in a cluster. A gateway that hears from neither group 0 nor a peer cannot tell a growth from an outage of that group, in which readers and the other groups must go on. It gives the count that it last saw, as a native client uses it. [No record is lost](bug-gw-202.md) by that.
 
-**Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`.
+A client keeps a count for five minutes, so it went on placing keys by such a one long after the cut had ended. Now a gateway that learns of a growth ends every connection on which it has given an unconfirmed count. Clients ask again then.
+
+**What is left, and why no fix is possible.** Keys that are placed during the cut go by the old count. Take two runs, in which a gateway reaches one member and no peer. In one the others are down, and nothing has grown. In the other they are cut off from it, and have added partitions. The gateway sees the same in both. In the first, P5 needs it to give the count, since no Kafka consumer reads without one. To withhold it was tried, and [stopped readers](bug-conn-402.md). A producer's request for metadata is the same as a consumer's, and the answer has no field for "possibly stale". Nor can the records be refused later: a batch does not say by which count its partition was chosen, or whether by the key at all. What remains is to let a growth wait for every gateway, so that one which is down would veto it.
+
+**Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`. Its `aClientThatGotAnOldCountLosesItsConnectionOnceTheGatewayLearnsOfTheGrowth` has the last fix. What is left has a marked test in `OpenBugsTest`.
 
 ## Seed 201006
 

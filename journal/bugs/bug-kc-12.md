@@ -4,8 +4,8 @@
 
 **Cause.** A produce request of 16 MiB could hold millions of empty topics, which were counted only after they had been parsed. And up to 256 answers could wait uncharged on each connection.
 
-**Fix.** `BoundedProduceReader` ends the parsing early. A bound on the count alone was not enough: 65,000 equal names kept Kafka's parser busy for over six minutes, so repeats have a lower one. An answer that has to wait is charged to its user.
+**Fix.** `BoundedReader` ends the parsing early, for every request that Kafka's parser puts in a table. A bound on the count alone was not enough: 65,000 equal names kept Kafka's parser busy for over six minutes, so repeats have a lower one. An answer that has to wait is charged to its user.
 
-**Cost.** None. Still uncharged are an answer while it is built, the library's buffers and the tables of groups. The processor is not shared out, and other requests with equal or chosen names may be as slow to parse.
+**Cost.** None. Still uncharged are an answer while it is built, the library's buffers and the tables of groups. The processor is not shared out, and names that are chosen for their hashes may be as slow to parse.
 
 **Test.** `KafkaConnectionTest`.

@@ -6,6 +6,10 @@
 
 **Fix.** A gateway keeps runs for a day longer, which is as long as Kafka does. The claim keeps its newest 32 pages for as long. At first each write of a quiet app repeated a day's runs, so a page now also ends at four old ones. The log still shows what it took under an expired ID, so a late retry gets its receipt. To fail every batch of a forgotten producer was rejected, since one that has slept looks the same. To keep all pages would make a takeover read up to a thousand.
 
-**Cost.** Producers take their memory for a day, within the same limit. A retry can still be doubled after a day, or after 15 minutes in the three cases that [the guide](../../docs/guides/gateway.md#exactly-once) lists.
+That left a double after a day, and after 15 minutes where an app had too many producers or runs. No memory is long enough, so `ForgottenRuns` now asks the log. A retry keeps its timestamps, and a producer's ID now shows the minute in which it was given out. So if a producer has no run in a partition, and both it and its batch are over 15 minutes old, the gateway reads the stretch in which a first try could lie. If the batch's first record is there, the batch fails aloud. It is not acknowledged, since it could be a new one with the same bytes. Without the date in the ID, a job that copies old records again would have failed.
 
-**Test.** `RetriesAndTakeoversTest.aRetryThatComesAnHourLateIsRecognised`. `VeryLateRetryTest` is marked as expected to fail.
+**Cost.** Producers take their memory for a day, within the same limit. An old producer's first batch in a partition, if it has old timestamps, takes two more round trips, and waits while that stretch is read. It fails if the app has logged the same record with the same timestamp there since the producer began.
+
+**What is left, and why no fix is possible.** A forgotten producer's retry is still logged where the log cannot be asked: the first try has been trimmed, the app may not read the topic, or the retry's timestamp is not old, as kafkajs's never is. Take two runs. In one the first try was logged and its answer lost. In the other it never arrived, or the producer slept and made the batch later. The gateway gets the same bytes in both, and the log shows it nothing that differs. So only a memory of each producer tells them apart, and a producer never says that it has ended, so that memory would have no bound. To fail both would fail every producer that has slept for a day, with no fault.
+
+**Test.** `RetriesAndTakeoversTest.aRetryThatComesAnHourLateIsRecognised` and `VeryLateRetryTest`. What is left has a marked test in `OpenBugsTest`.

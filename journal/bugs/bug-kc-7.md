@@ -6,6 +6,10 @@
 
 **Fix.** `TopicSafeguards` encrypts the new topics of an app that may read an encrypted one, unless the app says otherwise. If other members are to read the new topic, the app must say. A first draft refused every such topic, and counted another member's topic only once the app had used it. That stopped working programs, and missed dead letters, whose topic is created first.
 
-**Cost.** Any member can make an app a reader, and so have its new private topics encrypted. If its own member has announced no key, their creation then fails and says so. Topics that exist stay plain.
+That left the topics which a framework had made before. `PlainCopies` now refuses the copying itself. A Streams job with a plain changelog or repartition topic gets no offsets for an encrypted topic, so it stops before it has read a record. A dead letter is refused in a plain topic if its header, or the topic's name, shows an encrypted origin. One of Connect's that names no origin is refused if the app may read any encrypted topic.
 
-**Test.** `AppsOfAGatewayTest.anAppThatCanReadSecretsGetsAPlainTopicOnlyIfItSaysSo`.
+Two wider rules were rejected. To refuse such topics to every app that may read an encrypted one would let any rival stop a job, by making it a reader. To refuse them once the app has fetched a secret would stop all its jobs after one `kcat`, and a takeover would forget it.
+
+**Cost.** Any member can make an app a reader, and so have its new private topics encrypted, and Connect's dead letters refused unless they have headers. If its own member has announced no key, their creation then fails and says so. A job that is meant to keep plain copies needs `--plain-topics`. What an app's own code writes to a plain topic is not looked at, and that includes what it takes from a global table.
+
+**Test.** `AppsOfAGatewayTest.anAppThatCanReadSecretsGetsAPlainTopicOnlyIfItSaysSo` and `PlainCopiesTest`.

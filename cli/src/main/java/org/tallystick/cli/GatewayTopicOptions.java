@@ -41,6 +41,16 @@ final class GatewayTopicOptions {
     @Option(names = "--encrypted", description = "Encrypt every topic that its apps create.")
     private boolean encrypts;
 
+    // It lets a framework go on with a topic that it made before it read an encrypted one. It is empty by default,
+    // because every member can read such a topic. See journal/bugs/bug-kc-7.md.
+    @Option(
+            names = "--plain-topics",
+            paramLabel = "NAME",
+            split = " *, *",
+            splitSynopsisLabel = ",",
+            description = "Plain topics into which frameworks may copy encrypted records and passwords. Default: none.")
+    private List<String> plainTopics = new ArrayList<>();
+
     // It lets apps run that count on Kafka's auto.create.topics.enable. It is off by default, because a mistyped name
     // then makes a topic that only a quorum can delete. Turn it on for tests. See journal/kafkas-toolbox.md.
     @Option(
@@ -65,11 +75,13 @@ final class GatewayTopicOptions {
             throw new CommandException("--auto-create-topics takes 1 to 10000 partitions.");
         }
         commonTopics.stream().filter(name -> !name.equals(TopicPolicy.ALL)).forEach(Names::require);
+        plainTopics.forEach(Names::require);
         return new TopicPolicy(
                 Set.copyOf(commonTopics),
                 byUser("--publishers", publishers, hasUsers),
                 byUser("--readers", readers, hasUsers),
                 encrypts,
+                Set.copyOf(plainTopics),
                 partitionsOnFirstUse,
                 new TimestampLead(timestampLeadMillis));
     }

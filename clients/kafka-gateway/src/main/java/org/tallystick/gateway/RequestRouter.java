@@ -3,7 +3,9 @@ package org.tallystick.gateway;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.KnownTopics;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.PlainCopies;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.roster.Address;
@@ -70,6 +74,9 @@ final class RequestRouter implements RequestHandler {
     private final ListOffsetsHandler offsetsHandler;
     private final MemoryShare memory;
     private final ProduceHandler.Connection producing;
+
+    /** Waits while the client has counts of partitions that no quorum has confirmed. */
+    private final AtomicReference<Future<?>> unconfirmedCounts = new AtomicReference<>(new CompletableFuture<>());
 
     RequestRouter(
             Shared shared,
@@ -101,12 +108,16 @@ final class RequestRouter implements RequestHandler {
         }
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
+        String clientId = Objects.requireNonNullElse(header.clientId(), "");
         return switch (request) {
             case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
             case FetchRequest _, ListOffsetsRequest _ when shared.claim.isCutOff() -> sendAway();
             case InitProducerIdRequest producer
             when standsBy -> shared.produce.newProducerIdForTheHolder(producer, connection);
-            case ProduceRequest produce -> producing.answer(produce, software, beganAtNanos);
+            case ProduceRequest produce -> producing.answer(produce, software, clientId, beganAtNanos);
+            case OffsetFetchRequest offsets
+            when PlainCopies.wouldBeMadeBy(offsets, clientId, app) ->
+                CompletableFuture.failedFuture(Errors.GROUP_AUTHORIZATION_FAILED.exception());
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets, software);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
@@ -134,11 +145,7 @@ final class RequestRouter implements RequestHandler {
                         .answer(
                                 request,
                                 software,
-                                new GroupCoordinator.Caller(
-                                        Objects.requireNonNullElse(header.clientId(), ""),
-                                        clientHost,
-                                        memory,
-                                        connection))
+                                new GroupCoordinator.Caller(clientId, clientHost, memory, connection))
                         .whenComplete((_, error) -> hangUpIfMisdirected(software, error));
         };
     }
@@ -186,10 +193,21 @@ final class RequestRouter implements RequestHandler {
 
     private CompletableFuture<MetadataResponseData> withCounts(
             ClusterMetadata shown, MetadataRequest request, boolean isConfirmed) {
+        if (!isConfirmed) {
+            hangUpIfOutdated();
+        }
         return shared.newTopics
                 .createMissing(request, memory.user())
                 .thenCompose(_ -> shown.metadata(shared.app, request, isConfirmed))
                 .thenApply(this::inTheClientsOrder);
+    }
+
+    /** P2: the client would go on placing keys by an old count for minutes. It asks again when its connection ends. */
+    private void hangUpIfOutdated() {
+        KnownTopics topics = shared.app.topics();
+        CompletableFuture<Void> outdated = topics.whenOutdated(topics.sight());
+        outdated.thenRun(inflow::hangUp);
+        unconfirmedCounts.getAndSet(outdated).cancel(false);
     }
 
     private CompletableFuture<MetadataResponseData> withoutCounts(ClusterMetadata shown, MetadataRequest request) {
@@ -250,6 +268,7 @@ final class RequestRouter implements RequestHandler {
 
     @Override
     public void close() {
+        Objects.requireNonNull(unconfirmedCounts.get()).cancel(false);
         producing.close();
         fetchHandler.close();
         offsetsHandler.close();

@@ -129,7 +129,15 @@ public final class ServedApps implements RequestHandler.Source {
                             "This gateway serves the app " + id.name()
                                     + " under other keys. Give all of its users the same profile, or give this one an app of another name."));
         }
-        return claim(profile, LOGIN_WAIT_SECONDS);
+        return claim(profile, LOGIN_WAIT_SECONDS).thenRun(() -> requireInformed(profile));
+    }
+
+    @Override
+    public void requireInformed(ClientProfile profile) {
+        GatewayApp app = sharedBy(profile).app();
+        if (app.topics().isStranded() && !app.revoked().isDone()) {
+            throw new ServedElsewhereException("This gateway has yet to reach a member for " + app.name() + ".");
+        }
     }
 
     @Override

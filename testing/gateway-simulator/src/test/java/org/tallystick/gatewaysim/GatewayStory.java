@@ -13,6 +13,8 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -89,6 +91,12 @@ abstract class GatewayStory implements AutoCloseable {
     static CompletableFuture<ApiMessage> askAboutTheTopic(SimulatedGateway gateway) {
         return ask(
                 gateway, new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(TOPIC))), 12);
+    }
+
+    long newProducer(SimulatedGateway gateway) {
+        InitProducerIdResponseData answer =
+                await(ask(gateway, new InitProducerIdRequestData().setTransactionalId(null), 4));
+        return answer.producerId();
     }
 
     static ProduceRequestData batch(long producer, int epoch, int sequence, String value) {

@@ -81,10 +81,18 @@ public final class ReaderSimulation {
         isStormy = false;
 
         exchange.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isDone));
-        world.repeat(20 * World.SECOND, () -> true, this::startReader);
+        keepStartingReaders();
         exchange.runUntil(() -> IntStream.range(0, partitionCount)
                 .allMatch(partition ->
                         audit.hasSaved(partition, simulation.logOf(partition).size())));
+    }
+
+    /** A random gap could outlast the wait for their saves. */
+    private void keepStartingReaders() {
+        world.after(20 * World.SECOND, () -> {
+            startReader();
+            keepStartingReaders();
+        });
     }
 
     private void inTheStorm(long everyMicros, Runnable step) {

@@ -120,13 +120,7 @@ class RetriesAndTakeoversTest extends GatewayStory {
     void norWhatWasOnItsWayWhenItWasCutOff() {
         SimulatedGateway holder = startGateway(0);
         SimulatedGateway standby = startGateway(1);
-        createTopic(holder, 1, Duration.ofDays(1));
-        assertThat(produce(holder, plainBatch("1"))).isEqualTo(Errors.NONE);
-
-        holder.isCutOffByItsNextSlice = true;
-        var _ = ask(holder, plainBatch("2"), 9);
-        pass(Duration.ofSeconds(10));
-        assertThat(holder.isCutOff).isTrue();
+        logOneAndHoldUpTwo(holder);
         assertThat(produce(standby, plainBatch("2"))).isEqualTo(Errors.NONE);
         assertThat(produce(standby, plainBatch("3"))).isEqualTo(Errors.NONE);
         holder.deliverThatSlice();
@@ -160,5 +154,27 @@ class RetriesAndTakeoversTest extends GatewayStory {
         exchange.runUntil(standing::isDone);
 
         assertThat(standing).isCompletedWithValue(GatewayStanding.CUT_OFF);
+    }
+
+    /** {@link OpenBugsTest} runs it. */
+    void deliverAStaleSliceWhereTheSuccessorHasLoggedNoPlainBatch() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        logOneAndHoldUpTwo(holder);
+        assertThat(produce(standby, batch(7, 0, 0, "3"))).isEqualTo(Errors.NONE);
+
+        holder.deliverThatSlice();
+        pass(Duration.ofSeconds(10));
+
+        assertThat(log()).containsExactly("1", "3");
+    }
+
+    private void logOneAndHoldUpTwo(SimulatedGateway holder) {
+        createTopic(holder, 1, Duration.ofDays(1));
+        assertThat(produce(holder, plainBatch("1"))).isEqualTo(Errors.NONE);
+        holder.isCutOffByItsNextSlice = true;
+        var _ = ask(holder, plainBatch("2"), 9);
+        pass(Duration.ofSeconds(10));
+        assertThat(holder.isCutOff).isTrue();
     }
 }

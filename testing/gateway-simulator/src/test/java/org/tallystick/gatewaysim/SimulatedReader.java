@@ -41,6 +41,7 @@ final class SimulatedReader {
         this.client = process.connect(process.profile());
         this.saved = client.savedPositions(GROUP);
         this.beganAtMicros = world.nowMicros();
+        world.trace(this, () -> "starts");
         Subscriber subscriber = client.newSubscriber(message -> world.after(0, () -> onMessage(message)));
         whenEnded(
                 client.topic(GatewaySimulation.TOPIC).thenCompose(topic -> saved.resume(subscriber, topic, otherwise)),

@@ -209,4 +209,37 @@ class TopicsAsToldTest extends GatewayStory {
                 .map(MetadataResponseBroker::host)
                 .toList();
     }
+
+    @Test
+    void aClientThatGotAnOldCountLosesItsConnectionOnceTheGatewayLearnsOfTheGrowth() {
+        SimulatedGateway gateway = startAGatewayThatMissesAGrowth();
+        var link = new KafkaLink(gateway);
+        assertThat(told(link.ask(new MetadataRequestData().setTopics(null), 12, 60 * World.SECOND))
+                        .partitions())
+                .hasSize(2);
+
+        gateway.isCutOff = false;
+        pass(Duration.ofSeconds(45));
+
+        assertThat(link.isClosed()).isTrue();
+    }
+
+    /** {@link OpenBugsTest} runs it. */
+    void askAGatewayThatHasMissedAGrowth() {
+        assertThat(told(askAboutTheTopic(startAGatewayThatMissesAGrowth()))
+                        .partitions()
+                        .size())
+                .isIn(0, 4);
+    }
+
+    private SimulatedGateway startAGatewayThatMissesAGrowth() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        createTopic(holder, 2, Duration.ofDays(1));
+        pass(Duration.ofSeconds(9));
+        standby.cutOff();
+        standby.isBehindAFirewall = true;
+        grow(holder, 4);
+        return standby;
+    }
 }

@@ -3,29 +3,52 @@ package org.tallystick.gatewaysim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.tallystick.knownbugs.KnownBug;
 
-class VeryLateRetryTest {
-    /** The mark cannot stand in a story's own class, whose tests {@link InTheSimulator} takes over first. */
-    @KnownBug("KC-2")
+/** P4 and P8 for producers whose runs the gateways have forgotten. */
+class VeryLateRetryTest extends GatewayStory {
+    private long producer;
+
     @Test
-    void aRetryThatComesTwoDaysLateIsNotLoggedAgain() throws Exception {
-        InTheSimulator.run(TwoDaysOff.class, "retry");
+    void aRetryThatComesTwoDaysLateIsNotLoggedAgainAndItsProducerGoesOn() {
+        SimulatedGateway gateway = logFirstAndRestForTwoDays(Duration.ofDays(7));
+
+        assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(produce(gateway, batch(producer, 1, 0, "second"))).isEqualTo(Errors.NONE);
+
+        assertThat(log()).containsExactly("first", "second");
     }
 
-    static final class TwoDaysOff extends GatewayStory {
-        void retry() {
-            SimulatedGateway gateway = startGateway(0);
-            createTopic(gateway, 1, Duration.ofDays(7));
-            var _ = produce(gateway, batch(7, 0, 0, "first"));
-            gateway.kill();
-            exchange.cutPowerEverywhere();
-            pass(Duration.ofDays(2));
+    @Test
+    void aProducerThatHasOnlySleptNoticesNothingAndANewOneMayRepeatItsRecords() {
+        SimulatedGateway gateway = logFirstAndRestForTwoDays(Duration.ofDays(7));
 
-            var _ = produce(startGateway(0), batch(7, 0, 0, "first"));
+        assertThat(produce(gateway, batch(producer, 0, 1, "second"))).isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, batch(newProducer(gateway), 0, 0, "first"))).isEqualTo(Errors.NONE);
 
-            assertThat(log()).containsExactly("first");
-        }
+        assertThat(log()).containsExactly("first", "second", "first");
+    }
+
+    /** {@link OpenBugsTest} runs it. */
+    void retryWhatIsTrimmedToo() {
+        SimulatedGateway gateway = logFirstAndRestForTwoDays(Duration.ofSeconds(10));
+        exchange.runUntilExpired(exchange.context().checker().placedTopic(TOPIC).orElseThrow());
+        pass(Duration.ofSeconds(10));
+
+        var _ = produce(gateway, batch(producer, 0, 0, "first"));
+
+        assertThat(log()).containsExactly("first");
+    }
+
+    private SimulatedGateway logFirstAndRestForTwoDays(Duration retention) {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, retention);
+        producer = newProducer(gateway);
+        assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.NONE);
+        gateway.kill();
+        exchange.cutPowerEverywhere();
+        pass(Duration.ofDays(2));
+        return startGateway(0);
     }
 }

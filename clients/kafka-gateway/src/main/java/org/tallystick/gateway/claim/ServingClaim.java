@@ -734,14 +734,14 @@ public final class ServingClaim {
                 // The look that is under way may be as old as the outage, and fail just before the members are back.
                 .exceptionallyCompose(_ -> confirmedLately())
                 .orTimeout(NEW_PRODUCER_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle((_, _) -> producerIds.next());
+                .handle((_, _) -> producerIds.next(clock.latestMillis()));
     }
 
     /** For a gateway that {@link #standsBy}. Empty if the holder would doubt the ID, as it does all but its own after a recovery. */
     public CompletableFuture<OptionalLong> newProducerIdForTheHolder(Duration recognisedFor) {
         return locate().thenApplyAsync(
                         _ -> {
-                            long id = producerIds.next();
+                            long id = producerIds.next(clock.latestMillis());
                             return doubtAbout(id, recognisedFor) == null && !mayHaveLostMarksOf(id, recognisedFor)
                                     ? OptionalLong.of(id)
                                     : OptionalLong.empty();

@@ -51,6 +51,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     private final Executor thread;
     private final Duration idle;
     private final RecoveredLogs recoveredLogs;
+    private final ForgottenRuns forgottenRuns;
     private final SharedIds ids;
     private final StoredRuns stored;
     private final Marks marks;
@@ -75,6 +76,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.thread = thread;
         this.idle = idle;
         this.recoveredLogs = new RecoveredLogs(app, claim, thread, idle);
+        this.forgottenRuns = new ForgottenRuns(app, new SearchLanes(thread), idle);
         this.ids = new SharedIds(app, claim, recoveredLogs.gate, thread, idle);
         this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis, ids::nowMillis);
         claim.handover().whenEntriesAreLost(stored::restateAll);
@@ -276,6 +278,11 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     @Override
     public RecoveredLogs recoveredLogs() {
         return recoveredLogs;
+    }
+
+    @Override
+    public ForgottenRuns forgottenRuns() {
+        return forgottenRuns;
     }
 
     @Override

@@ -75,7 +75,7 @@ final class LogSearch implements MessageHandler {
         if (message.possiblyStale()) {
             result.completeExceptionally(notNow());
         }
-        if (!result.isDone() && mayBeOfARun(message.publisher())) {
+        if (!result.isDone() && mayBeOfARun(message.publisher(), app)) {
             PublisherId id = message.publisher();
             found.add(new SharedIds.Id(id.instance(), id.expiresAtMillis()), message.sequence(), message.content());
         }
@@ -85,7 +85,7 @@ final class LogSearch implements MessageHandler {
     }
 
     /** Whatever its keys, since a gateway whose takeover is lost may have had others. */
-    private boolean mayBeOfARun(PublisherId id) {
+    static boolean mayBeOfARun(PublisherId id, AppId app) {
         return !id.isNamed()
                 && !id.isRenewable()
                 && id.app().member() == app.member()
@@ -95,7 +95,7 @@ final class LogSearch implements MessageHandler {
     @Override
     public void onUnreadable(ClientException error) {
         Message sealed = error.unreadable().orElseThrow();
-        if (mayBeOfARun(sealed.publisher())) {
+        if (mayBeOfARun(sealed.publisher(), app)) {
             onError(error);
         } else {
             onMessage(sealed);

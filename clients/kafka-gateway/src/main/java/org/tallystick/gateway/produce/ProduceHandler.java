@@ -39,6 +39,7 @@ import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.PlainCopies;
 import org.tallystick.gateway.wire.QuorumCheck;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.gateway.wire.StepQueue;
@@ -60,6 +61,7 @@ public final class ProduceHandler {
     /** What the batches of one request share. */
     private record Call(
             ClientSoftware software,
+            String clientId,
             Deadline deadline,
             MovedRetries.Request moves,
             WholeRequest whole,
@@ -152,7 +154,7 @@ public final class ProduceHandler {
         }
 
         public CompletableFuture<ProduceResponseData> answer(
-                ProduceRequest request, ClientSoftware software, long beganAtNanos) {
+                ProduceRequest request, ClientSoftware software, String clientId, long beganAtNanos) {
             if (request.data().topicData().stream()
                             .mapToLong(
                                     topic -> Math.max(1, topic.partitionData().size()))
@@ -165,6 +167,7 @@ public final class ProduceHandler {
             }
             var call = new Call(
                     software,
+                    clientId,
                     Deadline.of(request, beganAtNanos),
                     movedRetries.begin(request.timeout()),
                     new WholeRequest(),
@@ -231,7 +234,7 @@ public final class ProduceHandler {
 
         private CompletableFuture<List<Receipt>> publish(
                 String topic, int index, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
-            CompletableFuture<Topic> allowed = allow(topic, index, batch, call.deadline, waits);
+            CompletableFuture<Topic> allowed = allow(topic, index, batch, call, waits);
             if (!Names.isValid(topic) || index < 0) {
                 // No such partition is ever allowed.
                 return allowed.thenApply(_ -> List.of());
@@ -295,8 +298,7 @@ public final class ProduceHandler {
     }
 
     /** Fails if the batch must not be sent. One that wants no answer is kept through an outage, as nobody would send it again. */
-    private CompletableFuture<Topic> allow(
-            String topic, int index, IncomingBatch batch, Deadline deadline, GroupWaits waits) {
+    private CompletableFuture<Topic> allow(String topic, int index, IncomingBatch batch, Call call, GroupWaits waits) {
         ApiException refusal = ReceiptTopics.isReceiptsTopic(topic)
                 ? new InvalidTopicException(
                         "The gateway keeps names that begin so for receipts, which can only be read.")
@@ -306,11 +308,15 @@ public final class ProduceHandler {
         }
         CompletableFuture<Topic> found = app.partition(topic, index, Right.PUBLISH)
                 .thenCompose(_ -> app.topic(topic))
-                .thenApply(its -> ConnectorPasswords.requireNoneIn(batch.contents(), its));
-        return deadline.isNever()
+                .thenApply(its -> {
+                    ConnectorSettings.requireSafe(batch.contents(), its, app.policy());
+                    PlainCopies.requireNoneIn(batch.contents(), its, call.clientId, app);
+                    return its;
+                });
+        return call.deadline.isNever()
                 ? found
-                : found.thenCompose(its ->
-                        awaitQuorum(its.groupOf(index), batch, deadline, waits).thenApply(_ -> its));
+                : found.thenCompose(its -> awaitQuorum(its.groupOf(index), batch, call.deadline, waits)
+                        .thenApply(_ -> its));
     }
 
     /** P2: Kafka's Java client sends refused batches again in reverse. So those that no numbers keep in order get all of their time. */

@@ -72,6 +72,8 @@ final class ProducerState {
         RecoveryDoubt doubtAbout(long producerId);
 
         RecoveredLogs recoveredLogs();
+
+        ForgottenRuns forgottenRuns();
     }
 
     /** Ends an attempt to send a batch, which keeps its turn and is tried again after the search. */
@@ -138,6 +140,10 @@ final class ProducerState {
 
     private boolean hasSeenEpochRise;
     private boolean mustAskTheLog;
+
+    /** Once it has had a run, it has settled all that it sent under forgotten ones. */
+    private boolean hasHadARun;
+
     private int unanswered;
     private int abandonedSequence = -1;
 
@@ -203,6 +209,7 @@ final class ProducerState {
     }
 
     private void add(SequenceRun run) {
+        hasHadARun = true;
         runs.forEach(earlier -> earlier.endAt(run.firstPosition));
         runs.add(run);
         if (runs.size() > RUNS_KEPT) {
@@ -238,6 +245,7 @@ final class ProducerState {
         long arrivedAtNanos = System.nanoTime();
         return order.then(() -> Futures.on(thread, ready)
                         .thenCompose(topic -> endRunsIfAbandoned(batch)
+                                .thenCompose(_ -> requireNotOfAForgottenRun(topic, batch, nowMillis))
                                 .thenCompose(_ -> part.whenItMayBeSent(() -> areNumbersUsed(batch)))
                                 .thenCompose(_ -> {
                                     arrivedAtMillis = nowMillis;
@@ -248,6 +256,15 @@ final class ProducerState {
                     unanswered--;
                     usedAtMillis = nowMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedAtNanos);
                 });
+    }
+
+    private CompletableFuture<Void> requireNotOfAForgottenRun(Topic topic, IncomingBatch batch, long nowMillis) {
+        if (!runs.isEmpty() && runs.stream().allMatch(this::isForgotten)) {
+            hasHadARun = false;
+        }
+        return hasHadARun || isOfAnEarlierEpoch(batch)
+                ? CompletableFuture.completedFuture(null)
+                : Futures.on(thread, stored.forgottenRuns().requireNotLogged(topic, partition, batch, nowMillis));
     }
 
     /** See {@link AbandonedNumbers}. */

@@ -9,11 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.GatewayApp;
-import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 
@@ -30,8 +28,6 @@ final class RecoveredLogs implements RecoveryGate.Holder {
     /** A sixteenth of the heap, for all apps together. */
     private static final Semaphore ROOM_FOR_RECORDS =
             new Semaphore(Math.toIntExact(Runtime.getRuntime().maxMemory() / 16 / LoggedRecords.BYTES_PER_RECORD));
-
-    private static final int SEARCHES_AT_ONCE = 8;
 
     /** What a search must cover: all that has been sent to the partition since that time. */
     record Stretch(TopicPartition partition, long sinceMillis) {}
@@ -59,7 +55,7 @@ final class RecoveredLogs implements RecoveryGate.Holder {
     private final ServingClaim claim;
     private final Executor thread;
     private final Duration idle;
-    private final List<StepQueue> lanes;
+    private final SearchLanes lanes;
     private final Map<TopicPartition, Search> searches = new HashMap<>();
     private boolean isCleanUpDue;
 
@@ -69,9 +65,7 @@ final class RecoveredLogs implements RecoveryGate.Holder {
         this.thread = thread;
         this.idle = idle;
         this.gate = new RecoveryGate(this, thread);
-        this.lanes = Stream.generate(() -> new StepQueue(thread))
-                .limit(SEARCHES_AT_ONCE)
-                .toList();
+        this.lanes = new SearchLanes(thread);
     }
 
     /** Call it once the claim is confirmed. */
@@ -109,9 +103,10 @@ final class RecoveredLogs implements RecoveryGate.Holder {
         forget(partition);
         var next = new Search(claim.recovery(), stretch.sinceMillis);
         searches.put(partition, next);
-        var _ = lanes.get(Math.floorMod(partition.hashCode(), lanes.size()))
-                .then(() -> LogSearch.of(
-                        app, partition, stretch.sinceMillis - GatewayApp.CLOCKS_APART_MILLIS, next::takeRoom))
+        var _ = lanes.inTurn(
+                        partition,
+                        () -> LogSearch.of(
+                                app, partition, stretch.sinceMillis - GatewayApp.CLOCKS_APART_MILLIS, next::takeRoom))
                 .handleAsync(
                         (found, error) ->
                                 error == null ? next.result.complete(found) : next.result.completeExceptionally(error),

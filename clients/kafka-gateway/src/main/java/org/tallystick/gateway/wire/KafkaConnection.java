@@ -18,7 +18,6 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -284,11 +283,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                     header.apiKey() + " version " + header.apiVersion() + " is not supported");
         }
         AbstractRequest request = AbstractRequest.parseRequest(
-                        header.apiKey(),
-                        header.apiVersion(),
-                        header.apiKey() == ApiKeys.PRODUCE
-                                ? new BoundedProduceReader(frame)
-                                : new ByteBufferAccessor(frame))
+                        header.apiKey(), header.apiVersion(), BoundedReader.of(header.apiKey(), frame))
                 .request;
         OpenRequest openRequest = expect(
                 new OpenRequest(header, bytes, !(request instanceof ProduceRequest produce && produce.acks() == 0)));
@@ -336,6 +331,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         ClientProfile profile = login.profile();
         return switch (request) {
             case ApiVersionsRequest versions -> {
+                if (profile != null) {
+                    sessions.requireInformed(profile);
+                }
                 software = ClientSoftware.named(versions.data().clientSoftwareName());
                 yield CompletableFuture.completedFuture(Apis.versions());
             }

@@ -3,6 +3,7 @@ package org.tallystick.gateway.wire;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
@@ -25,6 +27,8 @@ import org.tallystick.ledger.log.ChainHead;
 public final class KnownTopics {
     /** A connection's answers go out in order, so a longer wait for group 0 would hold up the partitions of other groups. */
     private static final long PATIENCE_MILLIS = 1500;
+
+    private static final long FIRST_LOOK_NANOS = TimeUnit.SECONDS.toNanos(7);
 
     /**
      * @param grownAtHeight the last at which any topic got partitions
@@ -43,6 +47,12 @@ public final class KnownTopics {
 
     private volatile Sight sight = new Sight(0, OptionalLong.empty());
     private volatile AllTopics lastSeen = new AllTopics(null, Map.of());
+    private final Set<Runnable> watchers = ConcurrentHashMap.newKeySet();
+    private final long startedAtNanos = System.nanoTime();
+
+    /** Whether a member has answered a look, if only to refuse the app. */
+    private volatile boolean hasHeard;
+
     private boolean isLooking;
 
     /** Completes with the look after the one that is under way. Null if nobody waits for that. */
@@ -67,6 +77,11 @@ public final class KnownTopics {
     /** As of the last look that any member has answered. */
     public List<Topic> lastSeen(Predicate<Topic> isWanted) {
         return lastSeen.byName.values().stream().filter(isWanted).toList();
+    }
+
+    @Nullable
+    Topic lastSeen(String name) {
+        return byName.getOrDefault(name, lastSeen.byName.get(name));
     }
 
     private CompletableFuture<Topic> firstCopyOf(String name) {
@@ -99,6 +114,26 @@ public final class KnownTopics {
     /** How much of the governance log its copies rest on. */
     public Sight sight() {
         return sight;
+    }
+
+    /** Whether it has long tried in vain to reach its first member. */
+    public boolean isStranded() {
+        return !hasHeard && System.nanoTime() - startedAtNanos > FIRST_LOOK_NANOS;
+    }
+
+    /** Completes if that sight turns out to lack a growth, and is cancelled if a quorum bears it out. Cancel it to stop waiting. */
+    public CompletableFuture<Void> whenOutdated(Sight earlier) {
+        var grown = new CompletableFuture<Void>();
+        Runnable watcher = () -> {
+            if (sight.grownAtHeight > earlier.grownAtHeight) {
+                grown.complete(null);
+            } else if (!sight.confirmedAtNanos.equals(earlier.confirmedAtNanos)) {
+                grown.cancel(false);
+            }
+        };
+        watchers.add(watcher);
+        var _ = grown.whenComplete((_, _) -> watchers.remove(watcher));
+        return grown;
     }
 
     /** That copy, or the known one if it has more partitions. */
@@ -150,7 +185,11 @@ public final class KnownTopics {
             isLooking = true;
             nextLook = null;
         }
-        var _ = Futures.attempt(this::readTheLog).exceptionally(_ -> false).thenAccept(isConfirmed -> {
+        var _ = Futures.attempt(this::readTheLog).whenComplete((hasQuorum, error) -> {
+            boolean isConfirmed = error == null && hasQuorum;
+            if (!KafkaErrors.is(Failure.UNAVAILABLE, error)) {
+                hasHeard = true;
+            }
             synchronized (this) {
                 isLooking = false;
             }
@@ -158,6 +197,7 @@ public final class KnownTopics {
                 isInOutage = false;
             }
             awaited.complete(isConfirmed);
+            watchers.forEach(Runnable::run);
             lookIfAwaited();
         });
     }

@@ -27,6 +27,14 @@ public interface RequestHandler {
         /** Called at each login. Fails with {@link ServedElsewhereException} if the user must be turned away. */
         CompletableFuture<Void> admit(ClientProfile profile);
 
+        /**
+         * Called when a client introduces itself. Clients report a failure at that point, and try another gateway. kafka-python would show
+         * any later one as a cluster without topics.
+         *
+         * @throws ServedElsewhereException if the gateway cannot reach the exchange, and knows nothing of it
+         */
+        default void requireInformed(ClientProfile profile) {}
+
         ProbeReport report();
 
         /** @param thread the connection's */

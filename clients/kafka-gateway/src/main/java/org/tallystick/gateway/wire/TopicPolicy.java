@@ -13,6 +13,7 @@ import org.tallystick.ledger.governance.Topic;
  * @param publishers those of a new topic whose creator names none, by user or for {@link #ALL}. Without an entry they are the member's apps
  * @param readers likewise
  * @param encrypts whether every new topic is encrypted
+ * @param plainTopics those into which frameworks may write secrets although they are not encrypted
  * @param partitionsOnFirstUse those of a topic that is created because a client asks for it. With 0, none is
  */
 public record TopicPolicy(
@@ -20,16 +21,17 @@ public record TopicPolicy(
         Map<String, AppSet> publishers,
         Map<String, AppSet> readers,
         boolean encrypts,
+        Set<String> plainTopics,
         int partitionsOnFirstUse,
         TimestampLead timestampLead) {
     public static final String ALL = "*";
 
     public static final TopicPolicy DEFAULT =
-            new TopicPolicy(Set.of(), Map.of(), Map.of(), false, 0, TimestampLead.DEFAULT);
+            new TopicPolicy(Set.of(), Map.of(), Map.of(), false, Set.of(), 0, TimestampLead.DEFAULT);
 
     /** For an exchange whose members are all one person's. */
     public static final TopicPolicy LOCAL =
-            new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, 1, TimestampLead.DEFAULT);
+            new TopicPolicy(Set.of(ALL), Map.of(), Map.of(), false, Set.of(), 1, TimestampLead.DEFAULT);
 
     public TopicPolicy {
         commonTopics = Set.copyOf(commonTopics);
@@ -46,6 +48,11 @@ public record TopicPolicy(
     /** Whether the topic is the member's own, or its name or the operator says that it is another's. */
     boolean expectsOwnerOf(Topic topic, String member) {
         return !topic.isCommon() || topic.owner().equals(member) || commonTopics.contains(topic.name());
+    }
+
+    /** Whether what a framework writes there must be free of passwords, and of copies of encrypted records. */
+    public boolean keepsSecretsFrom(Topic topic) {
+        return !topic.isEncrypted() && !plainTopics.contains(topic.name());
     }
 
     /** For a topic whose creator names no number. */

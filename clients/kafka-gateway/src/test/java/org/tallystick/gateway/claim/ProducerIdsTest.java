@@ -16,14 +16,14 @@ class ProducerIdsTest {
         var ids = new ProducerIds(process, -COUNT / 2);
         long first = ids.peek();
 
-        long[] all = LongStream.range(0, COUNT).map(_ -> ids.next()).sorted().toArray();
+        long[] all = LongStream.range(0, COUNT).map(_ -> ids.next(0)).sorted().toArray();
 
         assertThat(IntStream.range(1, COUNT).filter(n -> all[n] == all[n - 1])).isEmpty();
         assertThat(ProducerIds.isAtOrAfter(first, all[0])).isTrue();
         assertThat(ProducerIds.isAtOrAfter(first, all[COUNT - 1])).isTrue();
         assertThat(ProducerIds.isAtOrAfter(ids.peek(), all[0])).isFalse();
         assertThat(ProducerIds.isAtOrAfter(ids.peek(), all[COUNT - 1])).isFalse();
-        assertThat(ProducerIds.isAtOrAfter(first, new ProducerIds(6L << 50, 0).next()))
+        assertThat(ProducerIds.isAtOrAfter(first, new ProducerIds(6L << 50, 0).next(0)))
                 .isFalse();
     }
 }

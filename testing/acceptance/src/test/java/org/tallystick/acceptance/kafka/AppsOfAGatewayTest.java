@@ -23,6 +23,8 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.RosterFile;
+import org.tallystick.gateway.Gateway;
+import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.gateway.wire.Users;
 import org.tallystick.ledger.codec.ByteWriter;
 
@@ -49,11 +51,7 @@ class AppsOfAGatewayTest {
     void anAppThatCanReadSecretsGetsAPlainTopicOnlyIfItSaysSo() throws Exception {
         try (var admin = Admin.create(rig.settings())) {
             create(admin, "earlier", Map.of());
-            String member = rig.exchange.roster().memberName(0);
-            rig.tally("keys announce --authority exchange/" + member + "/authority.key --roster "
-                            + rig.exchange.folder().rosterFile())
-                    .finish()
-                    .succeeded();
+            rig.announceKey();
             create(admin, "secrets", Map.of("tallystick.encrypted", "true"));
 
             create(admin, "changelog", Map.of());
@@ -104,10 +102,7 @@ class AppsOfAGatewayTest {
         int holderPort = GatewayRig.freePort();
         String cluster = "--cluster 127.0.0.1:" + holderPort + ",localhost:" + port;
         try (var line = new NarrowLink(1 << 30)) {
-            ClientProfile far = line.behind(ClientProfile.read(folder.resolve("ana.profile")));
-            RosterFile.write(folder.resolve("far.json"), far.roster());
-            far.write(folder.resolve("far.profile"), folder.resolve("far.json"));
-            try (var _ = rig.startGateway(holderPort, folder.resolve("far.profile"), cluster)
+            try (var _ = rig.startGateway(holderPort, behind(line, folder.resolve("ana.profile")), cluster)
                             .awaitOutput("This gateway serves");
                     var standby = rig.startGatewayWithPasswords(port, cluster).awaitOutput("serves an app")) {
                 line.cut();
@@ -141,5 +136,32 @@ class AppsOfAGatewayTest {
             assertThat(client.produce("upgraded", RawKafkaClient.records(Compression.NONE, 7, 0, 0, "a retry")))
                     .isEqualTo("UNKNOWN_SERVER_ERROR");
         }
+    }
+
+    /** kafka-python reports that as an error, and any later failure as an empty list of topics. */
+    @Test
+    void aGatewayThatHasNeverReachedAMemberLetsNoClientIn() throws Exception {
+        try (var line = new NarrowLink(1 << 30)) {
+            ClientProfile far = line.behind(ClientProfile.read(rig.newProfile(0, "stranded")));
+            line.cut();
+            try (var _ = new Gateway(GatewayOptions.onLoopback(port, far))) {
+                assertThatThrownBy(() -> {
+                            for (int tries = 0; tries < 40; tries++) {
+                                try (var client = new RawKafkaClient(port)) {
+                                    client.introduceAs("kafka-python");
+                                }
+                                Thread.sleep(250);
+                            }
+                        })
+                        .isInstanceOf(IOException.class);
+            }
+        }
+    }
+
+    private static Path behind(NarrowLink line, Path profile) throws IOException {
+        ClientProfile far = line.behind(ClientProfile.read(profile));
+        RosterFile.write(folder.resolve("far.json"), far.roster());
+        far.write(folder.resolve("far.profile"), folder.resolve("far.json"));
+        return folder.resolve("far.profile");
     }
 }

@@ -352,4 +352,12 @@ final class GatewayRig implements AutoCloseable {
             assertThat(exchange.unexpectedExits()).isEmpty();
         }
     }
+
+    /** The first member can have encrypted topics after that. */
+    void announceKey() {
+        tally("keys announce --authority exchange/" + exchange.roster().memberName(0) + "/authority.key --roster "
+                        + exchange.folder().rosterFile())
+                .finish()
+                .succeeded();
+    }
 }

@@ -59,6 +59,19 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
         assertThatTopicsAreNotParsed(_ -> "");
     }
 
+    @Test
+    void norIsAnyOtherRequestThatKafkasParserPutsInATable() {
+        int protocols = 3000;
+        ByteBuffer body = ByteBuffer.allocate(18 + 6 * protocols);
+        // No group, two timeouts, no member and no type. Each protocol has no name and no bytes.
+        body.putInt(14, protocols);
+
+        send(ApiKeys.JOIN_GROUP, 2, body);
+
+        assertThat(answers).isEmpty();
+        assertThat(channel.isOpen()).isFalse();
+    }
+
     private void assertThatTopicsAreNotParsed(IntFunction<String> nameOf) {
         int topics = 500_000;
         // No transaction, then acks and the timeout.

@@ -1,0 +1,118 @@
+package org.tallystick.gateway.produce;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.ProducerIds;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
+
+/**
+ * P4: lets the partition show whether a batch is logged under a run that the gateways have forgotten. Connect and MirrorMaker retry without
+ * end, so no memory is long enough.
+ *
+ * <p>A retry keeps its timestamps. So its first try was logged after its producer began, no longer before its timestamp than the gateway
+ * allows, and so long ago that its run can be forgotten. For nearly every batch those times leave nothing to read.
+ */
+final class ForgottenRuns {
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+    /** Looks for one record below an offset. */
+    private final class Search implements MessageHandler {
+        private final Content sought;
+        private final long endOffset;
+        private final CompletableFuture<Void> absent = new CompletableFuture<>();
+
+        Search(Content sought, long endOffset) {
+            this.sought = sought;
+            this.endOffset = endOffset;
+        }
+
+        CompletableFuture<Void> from(TopicPartition partition, long offset) {
+            Subscriber subscriber = app.client().newSubscriber(this);
+            var _ = subscriber.seek(partition, Start.offset(offset));
+            return absent.whenComplete((_, _) -> subscriber.close());
+        }
+
+        @Override
+        public void onMessage(Message message) {
+            if (LogSearch.mayBeOfARun(message.publisher(), app.id()) && isSought(message.content())) {
+                // P1: it is not acknowledged, because it could be a new batch with the same bytes.
+                absent.completeExceptionally(
+                        new UnknownServerException(
+                                "The log has long held this batch's first record, at offset " + message.offset()
+                                        + ", so the batch was not logged again. If this error persists, restart the producer."));
+            }
+            onPassed(message);
+        }
+
+        private boolean isSought(Content logged) {
+            return Objects.equals(logged.timestampMillis(), sought.timestampMillis())
+                    && Arrays.equals(logged.encode(Compression.NONE), sought.encode(Compression.NONE));
+        }
+
+        private void onPassed(Message message) {
+            if (message.offset() + 1 >= endOffset) {
+                absent.complete(null);
+            }
+        }
+
+        @Override
+        public void onUnreadable(ClientException error) {
+            onPassed(error.unreadable().orElseThrow());
+        }
+
+        @Override
+        public void onError(ClientException error) {
+            absent.completeExceptionally(new NotEnoughReplicasException(
+                    "The partition could not be searched for an earlier try of this batch. " + error.getMessage()));
+        }
+    }
+
+    private final GatewayApp app;
+    private final SearchLanes lanes;
+    private final Duration idle;
+
+    /** @param idle no run is forgotten sooner after its last use */
+    ForgottenRuns(GatewayApp app, SearchLanes lanes, Duration idle) {
+        this.app = app;
+        this.lanes = lanes;
+        this.idle = idle;
+    }
+
+    /** For a producer that has no run in the partition. Fails if the log holds the batch's first record from that time. */
+    CompletableFuture<Void> requireNotLogged(
+            Topic topic, TopicPartition partition, IncomingBatch batch, long arrivedAtMillis) {
+        Content first = batch.contents().getFirst();
+        Long stampMillis = first.timestampMillis();
+        long beganAtMillis = ProducerIds.beganAtMillis(batch.producerId());
+        long untilMillis = arrivedAtMillis - idle.toMillis();
+        if (stampMillis == null
+                || Math.max(stampMillis, beganAtMillis) > untilMillis
+                || !app.allows(topic, Right.READ)) {
+            return DONE;
+        }
+        long fromMillis = Math.max(
+                beganAtMillis - GatewayApp.CLOCKS_APART_MILLIS,
+                app.policy().timestampLead().firstCertifiedFor(stampMillis));
+        TallyClient client = app.client();
+        return client.offsetAt(partition, untilMillis)
+                .thenCompose(end -> client.offsetAt(partition, fromMillis)
+                        .thenCompose(start -> start >= end
+                                ? DONE
+                                : lanes.inTurn(partition, () -> new Search(first, end).from(partition, start))));
+    }
+}

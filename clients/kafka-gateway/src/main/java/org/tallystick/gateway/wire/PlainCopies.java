@@ -1,0 +1,99 @@
+package org.tallystick.gateway.wire;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.model.Content;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
+
+/**
+ * Keeps Kafka's frameworks from copying encrypted records into plain topics of their own, which every member stores. Such a topic is
+ * plain if it was made before its app could read an encrypted one.
+ */
+public final class PlainCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(PlainCopies.class);
+
+    /** What follows the job's name in those of its topics. */
+    private static final Pattern OF_STREAMS =
+            Pattern.compile("-.*-(changelog|repartition|(?i:subscription-(registration|response)(-\\d+)?-topic))");
+
+    private static final Pattern OF_SPRING = Pattern.compile("(.+)(-dlt|\\.DLT|-retry(-\\d+)?)");
+    private static final String CONNECTS_DEAD_LETTERS = "connector-dlq-producer-";
+
+    /** The headers in which a dead letter names the topic that it comes from. */
+    private static final Set<String> ORIGINS = Set.of(
+            "kafka_dlt-original-topic", "kafka_original-topic", "__connect.errors.topic", "__streams.errors.topic");
+
+    private PlainCopies() {}
+
+    /** Whether a Streams job with such a topic is about to read an encrypted one. Its group has its name, and first asks for its offsets. */
+    public static boolean wouldBeMadeBy(OffsetFetchRequest request, String clientId, GatewayApp app) {
+        return clientId.contains("-StreamThread-") && request.groups().stream().anyMatch(job -> wouldCopy(job, app));
+    }
+
+    private static boolean wouldCopy(OffsetFetchRequestGroup job, GatewayApp app) {
+        if (job.topics() == null || job.topics().stream().noneMatch(source -> isSecret(source.name(), app))) {
+            return false;
+        }
+        List<Topic> copies = app.topics()
+                .lastSeen(topic -> isExposed(topic, app)
+                        && app.lists(topic)
+                        && topic.name().startsWith(job.groupId())
+                        && OF_STREAMS
+                                .matcher(topic.name().substring(job.groupId().length()))
+                                .matches());
+        // Kafka's answer has no room for the reason.
+        copies.forEach(topic -> LOG.warn("The job {} is refused. {}", job.groupId(), reasonAgainst(topic)));
+        return !copies.isEmpty();
+    }
+
+    /** @throws PolicyViolationException if the topic is plain, and one of them may be an encrypted topic's dead letter */
+    public static void requireNoneIn(List<Content> records, Topic topic, String clientId, GatewayApp app) {
+        if (!isExposed(topic, app)) {
+            return;
+        }
+        Matcher derived = OF_SPRING.matcher(topic.name());
+        boolean isSecretUnlessItSays = clientId.startsWith(CONNECTS_DEAD_LETTERS)
+                ? !app.topics().lastSeen(source -> isSecret(source.name(), app)).isEmpty()
+                : derived.matches() && isSecret(derived.group(1), app);
+        for (Content record : records) {
+            if (originOf(record).map(origin -> isSecret(origin, app)).orElse(isSecretUnlessItSays)) {
+                throw new PolicyViolationException(reasonAgainst(topic));
+            }
+        }
+    }
+
+    private static Optional<String> originOf(Content record) {
+        for (var header : record.headers()) {
+            byte[] value = header.value();
+            if (value != null && ORIGINS.contains(header.name())) {
+                return Optional.of(Utils.utf8(value));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isSecret(String name, GatewayApp app) {
+        Topic topic = app.topics().lastSeen(name);
+        return topic != null && topic.isEncrypted() && app.hasItsMembersSecret() && app.lists(topic);
+    }
+
+    private static boolean isExposed(Topic topic, GatewayApp app) {
+        return app.policy().keepsSecretsFrom(topic) && app.allows(topic, Right.PUBLISH);
+    }
+
+    private static String reasonAgainst(Topic topic) {
+        return "Records of an encrypted topic would be copied into '" + topic.name()
+                + "', which is plain and lies with every member. Use a new, encrypted topic in its place, or start the gateway with --plain-topics "
+                + topic.name() + ".";
+    }
+}

@@ -1,0 +1,107 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Frameworks' own topics that were made before their app could read an encrypted one, and so are plain. */
+@SuppressWarnings("NullAway.Init")
+class PlainCopiesTest {
+    private static final String CHANGELOG = "counting-totals-changelog";
+    private static final String OF_CONNECT = "client.id=connector-dlq-producer-archive-0";
+
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig rig;
+
+    @BeforeAll
+    static void start() throws Exception {
+        rig = GatewayRig.withNodesInThisJvm(folder);
+        List.of("news", "letters", "secrets-dlt", CHANGELOG)
+                .forEach(name -> rig.client.createTopic(name, 1).join());
+        rig.announceKey();
+        try (var admin = Admin.create(rig.settings())) {
+            var secrets = new NewTopic("secrets", 1, (short) 1).configs(Map.of("tallystick.encrypted", "true"));
+            admin.createTopics(List.of(secrets)).all().get();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+    }
+
+    @Test
+    void aJobWithAPlainChangelogCannotBeginToReadSecrets() {
+        assertThatThrownBy(() -> askForOffsets("counting", "secrets", rig.port))
+                .isInstanceOf(GroupAuthorizationException.class);
+
+        askForOffsets("counting", "news", rig.port);
+        askForOffsets("filtering", "secrets", rig.port);
+    }
+
+    @Test
+    void aDeadLetterIsRefusedIfItMayBeASecret() throws Exception {
+        assertThatItIsRefused(deadLetter("kafka_dlt-original-topic", "secrets"));
+        assertThatItIsRefused(deadLetter("__connect.errors.topic", "secrets"), OF_CONNECT);
+        assertThatItIsRefused(new ProducerRecord<>("letters", "of an unknown topic"), OF_CONNECT);
+        assertThatItIsRefused(new ProducerRecord<>("secrets-dlt", "secret"));
+
+        send(deadLetter("__connect.errors.topic", "news"), OF_CONNECT);
+        send(new ProducerRecord<>("letters", "the app's own"));
+        assertThat(rig.log("letters")).hasSize(2);
+    }
+
+    @Test
+    void theOperatorCanAllowBoth() throws Exception {
+        int port = GatewayRig.freePort();
+        try (var _ = rig.startGateway(port, rig.newProfile(0, "open"), "--plain-topics secrets-dlt," + CHANGELOG)
+                .awaitOutput("ready:")) {
+            askForOffsets("counting", "secrets", port);
+            send(new ProducerRecord<>("secrets-dlt", "harmless"), "bootstrap.servers=127.0.0.1:" + port);
+        }
+
+        assertThat(rig.log("secrets-dlt")).hasSize(1);
+    }
+
+    private static void askForOffsets(String job, String topic, int port) {
+        try (var consumer = rig.consumer(
+                "group.id=" + job, "client.id=any-StreamThread-1-consumer", "bootstrap.servers=127.0.0.1:" + port)) {
+            consumer.committed(Set.of(new TopicPartition(topic, 0)));
+        }
+    }
+
+    private static ProducerRecord<String, String> deadLetter(String header, String origin) {
+        var letter = new ProducerRecord<String, String>("letters", "of " + origin);
+        letter.headers().add(header, Utils.utf8(origin));
+        return letter;
+    }
+
+    private static void assertThatItIsRefused(ProducerRecord<String, String> record, String... settings) {
+        assertThatThrownBy(() -> send(record, settings))
+                .hasCauseInstanceOf(PolicyViolationException.class)
+                .hasMessageContaining("--plain-topics");
+    }
+
+    private static void send(ProducerRecord<String, String> record, String... settings) throws Exception {
+        try (var producer = rig.producer(settings)) {
+            producer.send(record).get();
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package org.tallystick.gatewaysim;
+
+import org.junit.jupiter.api.Test;
+import org.tallystick.knownbugs.KnownBug;
+
+/** A mark cannot stand in a story's own class, whose tests {@link InTheSimulator} takes over first. */
+class OpenBugsTest {
+    @KnownBug("KC-2")
+    @Test
+    void aRetryThatComesTwoDaysAfterItsFirstTryWasTrimmedIsNotLoggedAgain() throws Exception {
+        InTheSimulator.run(VeryLateRetryTest.class, "retryWhatIsTrimmedToo");
+    }
+
+    @KnownBug("GW-203")
+    @Test
+    void aGatewayThatHearsFromNobodyGivesNoOldCountOfPartitions() throws Exception {
+        InTheSimulator.run(TopicsAsToldTest.class, "askAGatewayThatHasMissedAGrowth");
+    }
+
+    @KnownBug("GW-206")
+    @Test
+    void aReplacedGatewaysBatchIsNotLoggedBehindAnotherProducersNewerOne() throws Exception {
+        InTheSimulator.run(RetriesAndTakeoversTest.class, "deliverAStaleSliceWhereTheSuccessorHasLoggedNoPlainBatch");
+    }
+}
