@@ -538,6 +538,12 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-10](bug-kb-10.md) | KB-10: an expelled member kept its node in a group that was added meanwhile |
 | [bug-ops-210](bug-ops-210.md) | OPS-210: a charter brought a retired node key back |
 | [bug-kb-4](bug-kb-4.md) | KB-4: one damaged block made a recovery lose intact messages unseen |
+| [bug-kb-5](bug-kb-5.md) | KB-5: a recovery's signers must choose between two rival locks (open) |
+| [bug-kb-6](bug-kb-6.md) | KB-6: liars disputed or misstated what an earlier recovery kept |
+| [bug-kb-7](bug-kb-7.md) | KB-7: liars with retired authority keys completed a plan that was never enacted |
+| [bug-kb-11](bug-kb-11.md) | KB-11: a lost change of the roster still verifies (open) |
+| [bug-kb-17](bug-kb-17.md) | KB-17: a liar fed a lost branch to an empty node |
+| [bug-kb-19](bug-kb-19.md) | KB-19: rebuilt nodes stayed silent once three of a recovery's signers had new keys |
 | [bug-ops-203](bug-ops-203.md) | OPS-203: once a member was replaced, nobody could sign the last recovery again |
 | [bug-ops-212](bug-ops-212.md) | OPS-212: `sign` showed no lost decisions although a receipt proved them |
 | [bug-ops-211](bug-ops-211.md) | OPS-211: one member could steer a recovery by emptying the others' copies of the governance log |

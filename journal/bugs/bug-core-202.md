@@ -8,8 +8,9 @@
 
 **Fix.** No other record depends on whether a recovery is listed, so `RecoveryLog` judges a record only when its plan is asked for. `SeatHistory.epochsSignedBy` tries no key twice. A logged charter and a peer's recovery are checked under the present keys first. No verdict changes. Counting the approvals first would not have been enough, since a forger can add approvals.
 
-A node that has enacted a recovery looks for its record at each start. It tries the keys of each record's own time, and retired ones only for the first 16 records that fail that. A true record by retired keys behind more forgeries is still listed, but `tally status` goes on asking for it.
+`recover list`, `recover record` and audits judge every record, and a forgery cost them a check for each key that a seat has had. Now retired keys are tried only for the first eight records that need them from each member's authority, and for eight from its apps. Any other record costs one check for each approval at most.
+A node also takes only ten slices with a charter a second from each member's apps, and ten from its authority, since a forged one costs the same search on a network thread.
 
-**What remains.** `recover list`, `recover record` and audits judge every record that they show. A forged one then costs a check for each key of the signing seat that has had the fewest. So does a slice with an overlong forged charter, on a network thread, and that is never logged.
+**Cost.** A true record by retired keys is not listed if its own sender has logged eight such before, at any level. Any other member can record it.
 
-**Test.** `ForgedRecordsTest`.
+**Tests.** `ForgedRecordsTest` and `UntaggedSlicesTest#norCanTheyHaveMoreThanAFewForgedChartersChecked`.

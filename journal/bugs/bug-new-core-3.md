@@ -10,7 +10,10 @@ Now the liar must either certify up to that height, or let the lock be shown.
 
 **Test.** `RejoinPastALoneLockTest#andIfItCertifiesOneBatchInEachViewAndLocksThatMemberFurtherAhead`, which failed before the fix.
 
-**Cost.** None. A liar can still delay the rejoining, by up to 30 s for each of the at most 256 batches that a lock may be ahead.
+**A slow liar.** A liar could still delay the rejoining by 30 s for each of the 256 batches that a lock may be ahead, since each certificate restarted the wait. `AbandonedBatches` now shows a lock 30 s after a height was locked, unless that very height is certified by then.
+`aLockFarAheadIsShownThoughTheLiarCertifiesABatchNowAndThen` shows it.
+
+**Cost.** Two numbers for each partition.
 
 **Second reading.** By reading, the rule is safe. The node signs nothing in the partition between the echoes and its rejoining, so they still lie above all that it has forgotten, and its asks are counted from its present view.
 The height is kept only in memory, and so goes with the nonce. If a recovery comes in between, the node has never voted in its views, and the rule for its base still applies. The model has the rule in its searches in any order, which stay safe at about their former size. The old rule is its planted bug `rejoin-height-rises`.

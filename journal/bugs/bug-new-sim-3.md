@@ -7,7 +7,8 @@ and recovery 2 kept the same lock. The subscriber stood at exactly that batch, a
 
 **Fix.** A batch with the base's hash is kept. Its certificate from the recovery in between is still refused, as the replicas refuse it.
 
-**What remains.** If recovery 2 keeps a longer chain from before recovery 1, a subscriber that stands at recovery 1's base is still stopped, although that batch may be an ancestor. It loses nothing by that, and the members' word has no hash by which it could tell.
+**A longer chain.** If recovery 2 kept a longer chain from before recovery 1, a running subscriber at recovery 1's base was still stopped, although that batch was an ancestor. The bases have no hash by which it could tell.
+It now fetches its last batch again, as it would for a saved position, and goes by that hash. `UndoneRecoveryTest#aRunningSubscriberGoesByTheHashOfABatchThatBothMayHaveKept` has both outcomes.
 
 **Test.** `KeptBaseTest`. The seed passes on its own commit with this change alone.
 

@@ -138,7 +138,7 @@ final class RecoverSignCommand implements Callable<Integer> {
     private void requireComplete(RecoveryReview review, Roster roster, int signer) {
         if (review.shortcomings().containsKey(signer)
                 && !review.strayed().contains(signer)
-                && !review.damaged().contains(signer)) {
+                && !review.mayNameItself(signer)) {
             throw new CommandException(
                     "Nothing was signed, because the plan lacks what your own node holds. If its report is valid,"
                             + " run `tally recover supply` there. If not, check that your roster is of the latest epoch."

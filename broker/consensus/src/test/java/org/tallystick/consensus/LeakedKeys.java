@@ -64,15 +64,24 @@ final class LeakedKeys {
     final MemoryExchange exchange = new MemoryExchange(2);
 
     private final Roster founding = exchange.roster;
-    private final List<SigningKey> foundingKeys = IntStream.range(0, MEMBERS)
-            .mapToObj(member -> exchange.signingKeyOf(GROUP, member))
-            .toList();
+    private final List<SigningKey> foundingKeys;
+    final int group;
+    final int partition;
 
     LeakedKeys() {
         this(Retention.DEFAULT);
     }
 
     LeakedKeys(Retention retention) {
+        this(retention, GROUP, PARTITION);
+    }
+
+    LeakedKeys(Retention retention, int group, int partition) {
+        this.group = group;
+        this.partition = partition;
+        foundingKeys = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> exchange.signingKeyOf(group, member))
+                .toList();
         var topic = new CreateTopic("topic", 2, retention, false, 2);
         // Only one member's topic can have a limit by size without a least age.
         exchange.govern(retention.bytes() == Retention.UNLIMITED ? topic : topic.ownedBy("member-0"));
@@ -86,15 +95,15 @@ final class LeakedKeys {
     }
 
     Node node(int member) {
-        return exchange.node(GROUP, member);
+        return exchange.node(group, member);
     }
 
     List<CertifiedRange> log() {
-        return node(HOME).log(PARTITION);
+        return node(HOME).log(partition);
     }
 
     Submission message(String app, long sequence) {
-        return exchange.slice(GROUP, PARTITION, exchange.app(0, app), 0, sequence, new byte[1]);
+        return exchange.slice(group, partition, exchange.app(0, app), 0, sequence, new byte[1]);
     }
 
     void publish(long sequence) {
@@ -106,7 +115,7 @@ final class LeakedKeys {
     /** Each change is complete before the next. The log then ends in a checkpoint. */
     void retireThreeKeys() {
         for (int member : List.of(0, 1, 3)) {
-            exchange.rotate(GROUP, member);
+            exchange.rotate(group, member);
             exchange.runUntil(() -> log().getLast().last().header().epoch() == exchange.roster.epoch());
             exchange.runFor(SECOND);
         }
@@ -115,7 +124,7 @@ final class LeakedKeys {
     /** Valid batches of the founding epoch, from the first on, that are not in the running log. */
     List<Batch> rivals(int count) {
         var batches = new ArrayList<Batch>();
-        ChainHead head = ChainHead.genesis(founding.exchange(), PARTITION);
+        ChainHead head = ChainHead.genesis(founding.exchange(), partition);
         while (batches.size() < count) {
             batches.add(rivalAfter(head, batches.size()));
             head = batches.getLast().head();
@@ -126,7 +135,7 @@ final class LeakedKeys {
     Batch rivalAfter(ChainHead head, long sequence) {
         return Batch.after(
                 head,
-                GROUP,
+                group,
                 0,
                 exchange.wallMillis(),
                 PLACED_AT,
@@ -138,7 +147,7 @@ final class LeakedKeys {
         var bundle = new Bundle(List.of(leaf));
         List<Statement> vote = List.of(new Statement.Vote(phase, bundle.id(), LeafSet.ALL));
         List<SignedVote> votes = signers.stream()
-                .map(member -> Envelope.sign(founding, GROUP, member, foundingKeys.get(member), vote))
+                .map(member -> Envelope.sign(founding, group, member, foundingKeys.get(member), vote))
                 .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(0)))
                 .toList();
         return new QuorumProof(phase, leaf, bundle.pathOf(0), votes);
@@ -171,9 +180,9 @@ final class LeakedKeys {
     CertifiedRange withAMadeUpAnchor(CertifiedRange range, long size) {
         Digest any = range.last().hash();
         InclusionProof path = InclusionProof.of(range.last().height() - 1, size, (_, _) -> any);
-        var head = new ChainHead(PARTITION, size, 0, 0, PLACED_AT, any);
+        var head = new ChainHead(partition, size, 0, 0, PLACED_AT, any);
         var here = new Snapshot(head, 0, path.rootFrom(range.last().hash()), 0, any);
-        Batch batch = Batch.checkpointAfter(head, GROUP, 0, 0, 0, new Checkpoint(here, here, Retention.DEFAULT));
+        Batch batch = Batch.checkpointAfter(head, group, 0, 0, 0, new Checkpoint(here, here, Retention.DEFAULT));
         QuorumProof forged =
                 proof(Phase.ATTEST, Leaf.of(range.certificate().leaf().view(), batch), THIEVES);
         var anchor = new Anchor(path, CertifiedCheckpoint.of(new CertifiedRange(List.of(batch), forged), 0));
@@ -189,11 +198,11 @@ final class LeakedKeys {
     void restartEmptyAfter(RecoveryBases bases) {
         for (int member = 0; member < MEMBERS; member++) {
             long counter =
-                    Statement.Progress.counterAt(exchange.roster.keyNumber(GROUP, member), exchange.wallMillis() + 1);
+                    Statement.Progress.counterAt(exchange.roster.keyNumber(group, member), exchange.wallMillis() + 1);
             exchange.start(
-                    GROUP,
+                    group,
                     member,
-                    List.of(exchange.enacted(GROUP, counter, bases), new JournalRecord.Counter(counter)));
+                    List.of(exchange.enacted(group, counter, bases), new JournalRecord.Counter(counter)));
         }
         exchange.runFor(2 * SECOND);
     }
@@ -215,7 +224,7 @@ final class LeakedKeys {
                 (_, _, arguments) ->
                         Optional.ofNullable(replayed.logs().get(arguments[0])).map(List::getLast));
         RecoveryImport into = new StoppedReplica(
-                        new Seat(exchange.roster, GROUP, member), replayed.state(), journal::addAll, history)
+                        new Seat(exchange.roster, group, member), replayed.state(), journal::addAll, history)
                 .enact(new ApprovedRecovery(outcome.plan(), approvals), outcome.bases());
         for (var pass : into.passes()) {
             for (SuppliedRange range : supplied) {
@@ -224,18 +233,18 @@ final class LeakedKeys {
         }
         into.finish();
         journal.add(new JournalRecord.Counter(
-                Statement.Progress.counterAt(exchange.roster.keyNumber(GROUP, member), exchange.wallMillis() + 1)));
+                Statement.Progress.counterAt(exchange.roster.keyNumber(group, member), exchange.wallMillis() + 1)));
         return journal;
     }
 
     /** With a report from every member, of which those that are not listed claim nothing. */
     RecoveryPlanner planner(int number, RecoveryBases enacted, Map<Integer, NodeReport.Claim> claims)
             throws InvalidProofException {
-        var planner = new RecoveryPlanner(exchange.roster, GROUP, number);
+        var planner = new RecoveryPlanner(exchange.roster, group, number);
         for (int member = 0; member < MEMBERS; member++) {
             NodeReport.Claim claim = claims.get(member);
-            var report = new NodeReport(GROUP, member, number, 1, claim == null ? List.of() : List.of(claim), enacted);
-            planner.addReport(member, report.signedBy(exchange.signingKeyOf(GROUP, member), founding.exchange()));
+            var report = new NodeReport(group, member, number, 1, claim == null ? List.of() : List.of(claim), enacted);
+            planner.addReport(member, report.signedBy(exchange.signingKeyOf(group, member), founding.exchange()));
         }
         return planner;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -76,16 +77,46 @@ class RejoinPastALoneLockTest {
                 .isTrue();
     }
 
+    /** Each certificate comes before a lock counts as stuck. */
+    @Test
+    void aLockFarAheadIsShownThoughTheLiarCertifiesABatchNowAndThen() {
+        exchange.runUntil(exchange.node(0, WIPED)::votesEverywhere);
+        exchange.runUntil(() -> (view() + PARTITION) % MEMBERS == LYING_LEADER);
+        exchange.runFor(SECOND);
+        List<Proposal> lone = new ArrayList<>();
+        for (ChainHead tip = head();
+                lone.size() < 20;
+                tip = lone.getLast().entries().getFirst().batch().head()) {
+            lone.add(next(tip));
+            propose(lone.getLast(), List.of(0, 2, 4, LOCKED));
+            exchange.runFor(SECOND / 100);
+        }
+        long locked = head().height() + lone.size();
+        voteFor(lone.getLast(), LOCKED);
+
+        for (Proposal proposal : lone.subList(0, 2)) {
+            exchange.runFor(14 * SECOND);
+            propose(proposal, List.of(WIPED, 6));
+        }
+        exchange.runFor(22 * SECOND);
+
+        assertThat(head().height()).isEqualTo(locked);
+    }
+
+    private void voteFor(Proposal proposal, int to) {
+        liar().deliver(
+                        to,
+                        liar().lie(new Statement.Vote(
+                                Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL)));
+    }
+
     /** Four honest members prepare the batches, and the liar gives its own vote to one of them. */
     private void lockOneMemberAlone() {
         ChainHead tip = head();
         for (int i = 0; i < LONE_BATCHES; i++) {
             Proposal proposal = next(tip);
             propose(proposal, List.of(0, 2, 4, LOCKED));
-            liar().deliver(
-                            LOCKED,
-                            liar().lie(new Statement.Vote(
-                                    Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL)));
+            voteFor(proposal, LOCKED);
             tip = proposal.entries().getFirst().batch().head();
             exchange.runFor(SECOND / 100);
         }

@@ -3,9 +3,7 @@ package org.tallystick.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.tallystick.consensus.LeakedKeys.GROUP;
 import static org.tallystick.consensus.LeakedKeys.HOME;
-import static org.tallystick.consensus.LeakedKeys.PARTITION;
 import static org.tallystick.consensus.LeakedKeys.THIEVES;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -21,9 +19,12 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -44,8 +45,10 @@ import org.tallystick.ledger.proof.Verifier;
 class ServedForgedViewTest {
     private static final int VICTIM = 5;
 
-    private final LeakedKeys rig = new LeakedKeys();
-    private final MemoryExchange exchange = rig.exchange;
+    private LeakedKeys rig = new LeakedKeys();
+
+    /** The place in the log of the first batch that the victim is fed. */
+    private int fed;
 
     /** One false range ends the reading of a member's supply, with all the partitions that follow it there (P1). */
     @Test
@@ -67,8 +70,17 @@ class ServedForgedViewTest {
     @Test
     void evenIfItRestartsFirst() {
         feedTheVictim();
-        exchange.runFor(SECOND);
-        exchange.start(GROUP, VICTIM, rig.node(VICTIM).journal());
+        rig.exchange.runFor(SECOND);
+        rig.exchange.start(rig.group, VICTIM, rig.node(VICTIM).journal());
+
+        assertThatItServesTheFirstBatchInTime();
+    }
+
+    @Test
+    @KnownBug("NEW-CORE-33")
+    void andAlsoInTheGovernanceLog() {
+        rig = new LeakedKeys(Retention.DEFAULT, 0, Catalog.GOVERNANCE_PARTITION);
+        feedTheVictim();
 
         assertThatItServesTheFirstBatchInTime();
     }
@@ -99,43 +111,44 @@ class ServedForgedViewTest {
                 firstRangeOfTheVictim(CertifiedCheckpoint.of(lost.log().getLast(), 0));
 
         assertThatExceptionOfType(InvalidProofException.class)
-                .isThrownBy(() -> new Verifier(exchange.roster, new ProofCache(64)).verify(served))
+                .isThrownBy(() -> new Verifier(rig.exchange.roster, new ProofCache(64)).verify(served))
                 .matches(InvalidProofException::isOutdated, "is too old, and not false");
     }
 
     private void assertThatItServesTheFirstBatchInTime() {
-        long height = rig.node(VICTIM).height(PARTITION);
-        exchange.happensWithin(120 * SECOND, () -> rig.node(VICTIM).height(PARTITION) > height);
+        long height = rig.node(VICTIM).height(rig.partition);
+        rig.exchange.happensWithin(120 * SECOND, () -> rig.node(VICTIM).height(rig.partition) > height);
         CertifiedRange served = firstRangeOfTheVictim(latestCheckpointOfTheVictim());
 
-        assertThatCode(() -> new Verifier(exchange.roster, new ProofCache(64)).verify(served))
+        assertThatCode(() -> new Verifier(rig.exchange.roster, new ProofCache(64)).verify(served))
                 .doesNotThrowAnyException();
     }
 
     private void feedTheVictim() {
-        exchange.network = (from, to, sent) -> from.seat.groupId() != GROUP || to != VICTIM;
+        rig.exchange.network = (from, to, sent) -> from.seat.groupId() != rig.group || to != VICTIM;
+        fed = (int) rig.node(VICTIM).height(rig.partition);
         rig.publish(0);
         rig.retireThreeKeys();
         CertifiedRange again = certifiedAgain(rig.log().getLast());
         long view = again.certificate().leaf().view();
         enter(view);
-        Batch first = rig.log().getFirst().first();
+        Batch first = rig.log().get(fed).first();
         InclusionProof path = Objects.requireNonNull(
-                        rig.firstBatchIn(0).certificate().anchor())
+                        rig.anchored(rig.log().get(fed)).certificate().anchor())
                 .path();
         QuorumProof forged = rig.proof(Phase.ATTEST, Leaf.of(view, first), THIEVES)
                 .with(new Anchor(path, CertifiedCheckpoint.of(again, 0)));
 
         rig.show(VICTIM, new CertifiedRange(List.of(first), forged));
-        rig.log().stream().skip(1).forEach(range -> rig.show(VICTIM, rig.anchored(range)));
-        exchange.network = (_, _, _) -> true;
+        rig.log().stream().skip(fed + 1L).forEach(range -> rig.show(VICTIM, rig.anchored(range)));
+        rig.exchange.network = (_, _, _) -> true;
     }
 
     private void enter(long view) {
         for (int member : THIEVES) {
-            rig.node(member).broadcast(rig.node(member).lie(new Statement.AskView(PARTITION, view, false)));
+            rig.node(member).broadcast(rig.node(member).lie(new Statement.AskView(rig.partition, view, false)));
         }
-        exchange.runUntil(() -> rig.node(HOME).replica.viewOf(PARTITION) == view);
+        rig.exchange.runUntil(() -> rig.node(HOME).replica.viewOf(rig.partition) == view);
     }
 
     /** In the same leader's next view, under the keys in use. */
@@ -151,14 +164,14 @@ class ServedForgedViewTest {
     }
 
     private CertifiedCheckpoint latestCheckpointOfTheVictim() {
-        List<CertifiedRange> log = rig.node(VICTIM).log(PARTITION);
+        List<CertifiedRange> log = rig.node(VICTIM).log(rig.partition);
         assertThat(log).hasSizeGreaterThan(3);
         return CertifiedCheckpoint.of(log.getLast(), 0);
     }
 
     /** As its node serves it, from a store that keeps no anchors. */
     private CertifiedRange firstRangeOfTheVictim(CertifiedCheckpoint latest) {
-        List<CertifiedRange> log = rig.node(VICTIM).log(PARTITION);
+        List<CertifiedRange> log = rig.node(VICTIM).log(rig.partition);
         var history = (History) Proxy.newProxyInstance(
                 History.class.getClassLoader(),
                 new Class<?>[] {History.class},
@@ -166,13 +179,13 @@ class ServedForgedViewTest {
                         method.getName().equals("ownCheckpoint")
                                 ? latest
                                 : InclusionProof.of(
-                                        0,
+                                        fed,
                                         (long) arguments[2],
                                         (level, i) -> level == 0
                                                 ? log.get((int) i).last().hash()
                                                 : null)));
-        CertifiedRange first = log.getFirst();
-        return new Anchors(history, () -> exchange.roster)
+        CertifiedRange first = log.get(fed);
+        return new Anchors(history, () -> rig.exchange.roster)
                 .addTo(new CertifiedRange(first.batches(), first.certificate().bare()));
     }
 }

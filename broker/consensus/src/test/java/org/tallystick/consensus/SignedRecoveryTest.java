@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
@@ -92,19 +91,19 @@ class SignedRecoveryTest {
         assertThat(exchange.node(group, REBUILT).replica.enactedRecovery()).isOne();
     }
 
-    /** The one member that has the signatures is heard first. */
+    /** The three members that have the signatures are heard first. */
     @Test
     void ifSomeOfTheKeysAreRetiredANodeFirstMakesSureOfItsRoster() {
         JournalRecord enacted = exchange.enacted(1, 1, EMPTY);
         List.of(2, 3).forEach(exchange::rotateAuthority);
         IntStream.range(0, MEMBERS).forEach(member -> exchange.node(1, member).isUp = false);
-        exchange.start(1, 0, List.of(enacted));
+        List.of(0, 1, 2).forEach(member -> exchange.start(1, member, List.of(enacted)));
         exchange.start(1, REBUILT, List.of());
         exchange.runFor(SECOND);
         assertThat(exchange.node(1, REBUILT).replica.enactedRecovery()).isZero();
 
-        exchange.node(1, 0).isUp = false;
-        List.of(1, 2, 3).forEach(member -> exchange.start(1, member, List.of()));
+        List.of(0, 1, 2).forEach(member -> exchange.node(1, member).isUp = false);
+        exchange.start(1, 3, List.of());
         exchange.runFor(SECOND);
 
         assertThat(exchange.node(1, REBUILT).replica.gauges().recoverySigners()).isEqualTo(3);
@@ -112,7 +111,6 @@ class SignedRecoveryTest {
 
     /** Member 0 signed a plan that was dropped. Members 1 and 2 lie, and complete it with the retired keys of 3 and 4. */
     @Test
-    @KnownBug("KB-7")
     void anEmptyNodeFollowsNoPlanThatLiarsHaveCompletedWithRetiredKeys() {
         JournalRecord neverEnacted = exchange.enacted(1, 1, EMPTY);
         List.of(3, 4).forEach(exchange::rotateAuthority);
@@ -125,7 +123,6 @@ class SignedRecoveryTest {
     }
 
     @Test
-    @KnownBug("KB-19")
     void aRebuiltNodeFollowsARecoveryThoughThreeOfItsSignersHaveNewKeys() {
         JournalRecord enacted = exchange.enacted(1, 1, EMPTY);
         IntStream.range(0, MEMBERS).forEach(member -> exchange.start(1, member, List.of(enacted)));
@@ -135,6 +132,38 @@ class SignedRecoveryTest {
         exchange.runFor(30 * SECOND);
 
         assertThat(exchange.node(1, REBUILT).replica.enactedRecovery()).isOne();
+    }
+
+    /** The liars and their rival of the same number are heard first. */
+    @Test
+    void norDoesSuchAPlanKeepItFromTheOneThatWasEnacted() {
+        JournalRecord enacted = exchange.enacted(1, 1, EMPTY);
+        JournalRecord rival = exchange.enacted(
+                1, 1, new RecoveryBases(1, List.of(new RecoveryBases.Base(1, 0, 1, new Digest(1, 2, 3, 4)))));
+        List.of(3, 4).forEach(exchange::rotateAuthority);
+        List.of(1, 2).forEach(liar -> exchange.start(1, liar, List.of(rival)));
+        exchange.start(1, REBUILT, List.of());
+        exchange.runFor(SECOND);
+
+        List.of(3, 4, 5).forEach(member -> exchange.start(1, member, List.of(enacted)));
+        exchange.runFor(5 * SECOND);
+
+        assertThat(exchange.node(1, REBUILT).journal())
+                .filteredOn(JournalRecord.RecoveryStatus.class::isInstance)
+                .map(status -> ((JournalRecord.RecoveryStatus) status).enacted())
+                .containsOnly(EMPTY);
+    }
+
+    @Test
+    void fewerThanAQuorumCannotMakeOneUpWithRetiredKeys() {
+        JournalRecord madeUp = exchange.enacted(1, 1, EMPTY);
+        List.of(2, 3, 4).forEach(exchange::rotateAuthority);
+        List.of(0, 1, 2, 3).forEach(member -> exchange.start(1, member, List.of(madeUp)));
+
+        exchange.start(1, REBUILT, List.of());
+        exchange.runFor(5 * SECOND);
+
+        assertThat(exchange.node(1, REBUILT).replica.enactedRecovery()).isZero();
     }
 
     @Test

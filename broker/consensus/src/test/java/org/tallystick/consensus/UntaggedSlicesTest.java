@@ -2,7 +2,9 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,10 +18,13 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.governance.AddGroup;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.Charter;
 
 class UntaggedSlicesTest {
     private static final int LIAR = 1;
@@ -43,6 +48,25 @@ class UntaggedSlicesTest {
         assertThat(home.inspect(withoutTags(sliceOf(2))).isSigned()).isTrue();
         group.runFor(10_000);
         assertThat(home.inspect(untagged).isSigned()).isTrue();
+    }
+
+    /** Each takes a check for every authority key that a seat has had. */
+    @Test
+    void norCanTheyHaveMoreThanAFewForgedChartersChecked() {
+        var forged = new AddGroup(new Charter(
+                1,
+                group.roster.group(0),
+                Collections.nCopies(4, group.authorities.getFirst().sign(new byte[1]))));
+        IntFunction<SliceVerdict> verdictFor = member -> group.inspectorOf(0)
+                .inspect(
+                        group.firstSlices(member, Catalog.GOVERNANCE_PARTITION, IntStream.of(0), forged.encode())
+                                .getFirst(),
+                        false);
+
+        assertThat(IntStream.range(0, 100).mapToObj(_ -> verdictFor.apply(1)))
+                .filteredOn(SliceVerdict.Declined.UNCHECKED::equals)
+                .hasSizeGreaterThan(80);
+        assertThat(verdictFor.apply(2)).isEqualTo(SliceVerdict.Declined.NOT_AUTHENTIC);
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.rate.TokenBucket;
@@ -29,11 +30,18 @@ public final class AbandonedBatches {
 
     private static final long PACKED_AFTER_MICROS = 2 * Timings.SILENCE_MICROS;
 
+    /** A height that was locked and not certified, and since when. A certificate below it must not restart the wait (P7). */
+    private static final class Awaited {
+        long height;
+        long since;
+    }
+
     private final Environment env;
     private final Core core;
     private final LeaderTimeout timeout;
     private final TokenBucket showing = new TokenBucket(() -> 1, 1);
     private final Map<Partition, Long> lockShownAt = new HashMap<>();
+    private final PerPartition<Awaited> awaited = new PerPartition<>(Awaited::new);
     private int cursor;
 
     public AbandonedBatches(Environment env, Core core, LeaderTimeout timeout) {
@@ -67,9 +75,16 @@ public final class AbandonedBatches {
     }
 
     private void showLockIfStuck(Partition partition) {
-        long since = timeout.timesOf(partition).unfinishedSince();
-        if (since == Clock.NEVER
-                || env.since(Math.max(since, lockShownAt.getOrDefault(partition, Clock.NEVER))) < Rounds.LIFETIME_MICROS
+        long unfinishedSince = timeout.timesOf(partition).unfinishedSince();
+        if (unfinishedSince == Clock.NEVER) {
+            return;
+        }
+        Awaited oldest = awaited.of(partition);
+        if (oldest.height <= partition.certifiedHeight()) {
+            oldest.height = partition.lock().leaf().height();
+            oldest.since = unfinishedSince;
+        }
+        if (env.since(Math.max(oldest.since, lockShownAt.getOrDefault(partition, Clock.NEVER))) < Rounds.LIFETIME_MICROS
                 || env.now() < showing.nextAt()) {
             return;
         }

@@ -190,19 +190,22 @@ public final class Core {
 
     public void onLock(int sender, Partition partition, LockChain lock, int keysThrough) {
         if (honours(keysThrough, partition)
+                && recoveries.isConfirmed()
                 && !recovery().enacted().disowns(lock.proof().leaf().view(), keysThrough)) {
             certification.adopt(partition, lock.proof().bare(), lock.batches(), keysThrough, sender);
         }
     }
 
-    /** Returns false if neither the range nor the trim point before it leads on from this replica's log. */
+    /** Returns false if neither the range nor the trim point before it leads on from this replica's log, or if it takes no history yet. */
     public boolean onRange(Partition partition, CertifiedRange range, @Nullable LogStart start) {
-        return certification.adopt(partition, range, start);
+        return recoveries.isConfirmed() && certification.adopt(partition, range, start);
     }
 
     /** Does nothing unless the range proves the point. */
     public void onRangeAfter(Partition partition, CertifiedRange range, ResumePoint point) {
-        certification.resume(partition, range, point);
+        if (recoveries.isConfirmed()) {
+            certification.resume(partition, range, point);
+        }
     }
 
     /** The summary was made from certified batches. It counts only if they are those of this replica's own log. */
@@ -415,9 +418,9 @@ public final class Core {
                         .allMatch(header -> header.epoch() == judgedBy.epoch());
     }
 
-    /** True if the member's word on a recovery keeps this replica from counting it towards its rejoining. */
+    /** True if the member's word on a recovery keeps this replica from counting it towards its catching up or its rejoining. */
     public boolean awaitsRecoveryOf(int member) {
-        return amnesia.isPresent() && recoveries.isAhead(member);
+        return (amnesia.isPresent() || !recoveries.isConfirmed()) && recoveries.isAhead(member);
     }
 
     /**

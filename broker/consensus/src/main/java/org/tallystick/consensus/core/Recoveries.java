@@ -6,6 +6,7 @@ import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryLog;
+import org.tallystick.ledger.governance.RecoveryWitnesses;
 import org.tallystick.ledger.governance.SignedRecovery;
 
 /**
@@ -18,11 +19,15 @@ final class Recoveries {
     private final Partition.Shared shared;
     private final Effects effects;
 
-    /** By member, the number of the last recovery that it has stated. A bare word can only keep that member from being counted. */
+    /** By member, the number of the last recovery that it has stated, or -1. A bare word can only keep that member from being counted. */
     private final ByKey<Integer> stated;
 
-    /** By member, a proof that may rest on retired keys, until it is checked against a roster that peers have vouched for. */
+    private final RecoveryWitnesses witnesses;
+
+    /** By member, other signatures of the enacted recovery, until they are checked against a roster that peers have vouched for. */
     private final Map<Integer, SignedRecovery> deferred = new TreeMap<>();
+
+    private boolean isConfirmed;
 
     // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
     private int signersInUse;
@@ -34,11 +39,12 @@ final class Recoveries {
         this.epochs = epochs;
         this.shared = shared;
         this.effects = effects;
-        stated = epochs.byKey(_ -> 0);
+        stated = epochs.byKey(_ -> -1);
+        witnesses = new RecoveryWitnesses(shared.seat().groupId(), shared.seat().size());
     }
 
     /**
-     * A node that missed a recovery, or has lost its disk since, takes it from any peer that shows the authorities' signatures. No number
+     * A node that missed a recovery, or has lost its disk since, takes it from peers that show the authorities' signatures. No number
      * of peers would do without those: seats can lie in turn, and a retired key can speak to a node that has not heard of the change (P2).
      * The proof waits for {@link #takeDeferred}, since it may have been inspected under an earlier roster.
      *
@@ -48,12 +54,9 @@ final class Recoveries {
         // To forget its earlier word is as safe as if the network had lost that.
         stated.set(member, survey.recovery().number());
         SignedRecovery theirs = survey.signedRecovery();
-        if (theirs == null || signers == 0) {
-            return;
-        }
-        boolean isNews = theirs.bases().number() > enacted().number()
-                || (theirs.bases().number() == enacted().number() && signers > signersInUse());
-        if (isNews) {
+        if (theirs != null && theirs.bases().number() > enacted().number()) {
+            witnesses.add(member, theirs, signers, epochs.roster());
+        } else if (theirs != null && theirs.bases().number() == enacted().number() && signers > signersInUse()) {
             deferred.put(member, theirs);
         }
     }
@@ -63,27 +66,29 @@ final class Recoveries {
      * vouch for its disk have told it of the changes. Returns true if it follows a further recovery now.
      */
     boolean takeDeferred() {
-        if (deferred.isEmpty() || !shared.eligibility().isDiskVouchedFor()) {
+        if (!shared.eligibility().isDiskVouchedFor()) {
             return false;
         }
-        boolean followsFurther = false;
-        for (SignedRecovery theirs : deferred.values()) {
-            int signers = theirs.signersInUse(epochs.roster(), shared.seat().groupId());
-            followsFurther |= signers > 0 && take(theirs, signers);
+        SignedRecovery later = witnesses.provenAfter(enacted().number(), epochs.roster());
+        if (later != null) {
+            store(later);
+            follow(later.bases());
         }
+        deferred.values().forEach(this::keepIfBetterSigned);
         deferred.clear();
-        return followsFurther;
+        long agreeing = stated.stream()
+                .filter(number -> number >= 0 && number <= enacted().number())
+                .count();
+        isConfirmed |= agreeing + 1 >= shared.seat().quorum();
+        return later != null;
     }
 
-    private boolean take(SignedRecovery theirs, int signers) {
-        boolean isLater = theirs.bases().number() > enacted().number();
-        if (isLater) {
-            store(theirs);
-            follow(theirs.bases());
-        } else {
-            keepIfBetterSigned(theirs, signers);
-        }
-        return isLater;
+    /**
+     * True once a quorum, with this replica, has known of no later recovery than it does. Until then it stores no peer's history, which
+     * may be a lost branch that it could never leave again (P7, P8).
+     */
+    boolean isConfirmed() {
+        return isConfirmed;
     }
 
     /** A disk of format level 1 has its recovery's bases without the signatures, which the governance log may hold. */
@@ -91,15 +96,15 @@ final class Recoveries {
         RecoveryLog logged = partitions.catalog().recoveries();
         if (loggedRecordsSeen < logged.records()) {
             loggedRecordsSeen = logged.records();
-            int group = shared.seat().groupId();
-            logged.numbered(group, enacted().number())
+            logged.numbered(shared.seat().groupId(), enacted().number())
                     .map(approved -> new SignedRecovery(approved, enacted()))
-                    .forEach(signed -> keepIfBetterSigned(signed, signed.signersInUse(epochs.roster(), group)));
+                    .forEach(this::keepIfBetterSigned);
         }
     }
 
     /** An authority that changes its key signs again, and one node then spreads that to all. */
-    private void keepIfBetterSigned(SignedRecovery other, int signers) {
+    private void keepIfBetterSigned(SignedRecovery other) {
+        int signers = other.signersInUse(epochs.roster(), shared.seat().groupId());
         if (signers > signersInUse() && other.bases().equals(enacted())) {
             store(other);
             shared.listener().onRecovery();

@@ -18,6 +18,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
@@ -45,6 +46,8 @@ final class SliceAuthenticator {
     /** These run on the replica's thread. Each is enough to judge one partition's leader. */
     private static final int LATE_CHECKS_PER_SECOND = 50;
 
+    private static final int CHARTERS_PER_SECOND = 10;
+
     private final Seat seat;
     private final Supplier<Roster> rosters;
     private final KnownApps apps;
@@ -53,6 +56,8 @@ final class SliceAuthenticator {
     // One for each member, so that none can use up another's.
     private final TokenBucket[] untaggedByIssuer;
     private final TokenBucket[] lateChecksByIssuer;
+    private final TokenBucket[] chartersByIssuer;
+    private final TokenBucket[] chartersByCourier;
     private final AtomicLongArray suspectedUntil;
     private final LongAdder signatureChecks = new LongAdder();
 
@@ -64,6 +69,8 @@ final class SliceAuthenticator {
         untaggedByIssuer = TokenBucket.several(seat.size(), 1_000_000 / UNTAGGED_PER_SECOND, UNTAGGED_PER_SECOND);
         lateChecksByIssuer =
                 TokenBucket.several(seat.size(), 1_000_000 / LATE_CHECKS_PER_SECOND, LATE_CHECKS_PER_SECOND / 2);
+        chartersByIssuer = TokenBucket.several(seat.size(), 1_000_000 / CHARTERS_PER_SECOND, CHARTERS_PER_SECOND);
+        chartersByCourier = TokenBucket.several(seat.size(), 1_000_000 / CHARTERS_PER_SECOND, CHARTERS_PER_SECOND);
         suspectedUntil = new AtomicLongArray(seat.size());
         for (int member = 0; member < seat.size(); member++) {
             suspectedUntil.set(member, UNSUSPECTED);
@@ -79,8 +86,14 @@ final class SliceAuthenticator {
         int epoch = rosters.get().epoch();
         Slice slice = submission.slice();
         Authenticator authenticator = submission.authenticator();
-        App app = isOversizedCommand(slice) ? null : apps.find(slice);
-        if (app == null || apps.isVoid(app)) {
+        App app = apps.find(slice);
+        if (app != null && isGovernance(slice) && Catalog.holdsACharter(slice)) {
+            TokenBucket[] budgets = Courier.carriesGovernance(slice.header()) ? chartersByCourier : chartersByIssuer;
+            if (!trySpend(budgets[app.issuer])) {
+                return SliceVerdict.Declined.UNCHECKED;
+            }
+        }
+        if (app == null || apps.isVoid(app) || isOversizedCommand(slice)) {
             return SliceVerdict.Declined.NOT_AUTHENTIC;
         }
         boolean isTagged = app.hasTagged(slice.digest(), authenticator, seat.member());

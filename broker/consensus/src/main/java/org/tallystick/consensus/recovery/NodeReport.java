@@ -16,6 +16,7 @@ import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -40,10 +41,11 @@ import org.tallystick.ledger.roster.Roster;
  * @param number that of the recovery
  * @param counter above every counter that the node signed before, whether or not its disk remembers them
  * @param claims by rising partition, leaving out the empty ones
- * @param enacted the last recovery that the node knows. This is its bare word
+ * @param enacted the last recovery that the node knows
  * @param lastPlaced in group 0, the last placement that its governance log states, or null if there is none
- * @param children in group 0, how many groups follow it directly, by its governance log. This too is its bare word
+ * @param children in group 0, how many groups follow it directly, by its governance log. This is its bare word
  * @param unreadable the locks of the partitions whose last batches are damaged, and whose claims therefore end earlier
+ * @param approved the signatures of {@code enacted}, if the node has them
  */
 public record NodeReport(
         int group,
@@ -54,11 +56,12 @@ public record NodeReport(
         RecoveryBases enacted,
         @Nullable PlacementProof lastPlaced,
         int children,
-        List<QuorumProof> unreadable)
+        List<QuorumProof> unreadable,
+        @Nullable ApprovedRecovery approved)
         implements Encodable {
     /**
      * @param head the last certified batch, or null if there is none
-     * @param lock the lock, with all the batches from the head up to it, or null if it is not above the head
+     * @param lock the lock with its uncertified batches, or null if there are none. They follow the head, unless damaged ones lie between
      */
     public record Claim(
             int partition,
@@ -66,6 +69,13 @@ public record NodeReport(
             @Nullable LockChain lock) implements Encodable {
         ChainHead chainHead(Roster roster) {
             return head == null ? ChainHead.genesis(roster.exchange(), partition) : ChainHead.at(head.header());
+        }
+
+        boolean hasAGap() {
+            return lock != null
+                    && !lock.batches().isEmpty()
+                    && lock.batches().getFirst().height()
+                            > (head == null ? 0 : head.header().height()) + 1;
         }
 
         /**
@@ -110,8 +120,9 @@ public record NodeReport(
             Verifier.verifyLinks(batches);
             check(
                     !batches.isEmpty()
-                            && chainHead(verifier.roster())
-                                    .isFollowedBy(batches.getFirst().header())
+                            && (hasAGap()
+                                    || chainHead(verifier.roster())
+                                            .isFollowedBy(batches.getFirst().header()))
                             && leaf.equals(Leaf.of(leaf.view(), batches.getLast())),
                     "a lock comes without its batches");
             // No view could start from it, and no node could serve it (P8).
@@ -157,7 +168,11 @@ public record NodeReport(
      *
      * @param lockKeysThrough the last epoch in which none of the lock's keys was retired
      */
-    record Proven(@Nullable CertifiedHeader head, @Nullable LockChain lock, int lockKeysThrough) {}
+    record Proven(@Nullable CertifiedHeader head, @Nullable LockChain lock, int lockKeysThrough) {
+        Proven withLock(@Nullable LockChain other) {
+            return new Proven(head, other, lockKeysThrough);
+        }
+    }
 
     /** A report as it travels. */
     public record WithSignature(NodeReport report, Signature signature) implements Encodable {
@@ -184,7 +199,7 @@ public record NodeReport(
     }
 
     public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
-        this(group, member, number, counter, claims, enacted, null, 0, List.of());
+        this(group, member, number, counter, claims, enacted, null, 0, List.of(), null);
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
@@ -209,7 +224,8 @@ public record NodeReport(
                 in.u8(),
                 in.remaining() > Signature.BYTES
                         ? in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, QuorumProof::read)
-                        : List.of());
+                        : List.of(),
+                in.remaining() > Signature.BYTES ? ApprovedRecovery.read(in) : null);
     }
 
     @Override
@@ -222,8 +238,11 @@ public record NodeReport(
                 .put(enacted)
                 .optional(lastPlaced)
                 .u8(children);
-        if (!unreadable.isEmpty()) {
+        if (!unreadable.isEmpty() || approved != null) {
             out.list(unreadable);
+        }
+        if (approved != null) {
+            out.put(approved);
         }
     }
 }

@@ -5,7 +5,6 @@ import static org.tallystick.ledger.proof.InvalidProofException.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +58,7 @@ public final class RecoveryPlanner {
      * @param unsupplied the members whose reports prove more than the plan keeps
      * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, or hold a lost topic, and so cannot enact the plan
      * @param unproven the members whose reports claim more than the plan keeps, on the word of retired keys
+     * @param unheeded the members whose account of an earlier recovery the plan does without, because nothing proves it
      */
     public record Outcome(
             RecoveryPlan plan,
@@ -66,13 +66,19 @@ public final class RecoveryPlanner {
             List<RecoveryPlan.Loss> losses,
             Set<Integer> unsupplied,
             Set<Integer> strayed,
-            Set<Integer> unproven) {}
+            Set<Integer> unproven,
+            Set<Integer> unheeded) {}
 
     /** One member's verified claim, and how far its supplied batches lead on from the floor. */
     private static final class Holding {
         final int member;
         final NodeReport.Claim stated;
-        final NodeReport.Proven claim;
+
+        /** Without a lock that lies beyond a gap, until that is closed. */
+        NodeReport.Proven claim;
+
+        @Nullable
+        LockChain beyondAGap;
 
         @Nullable
         CertifiedHeader reached;
@@ -99,7 +105,8 @@ public final class RecoveryPlanner {
         Holding(int member, NodeReport.Claim stated, NodeReport.Proven claim) {
             this.member = member;
             this.stated = stated;
-            this.claim = claim;
+            beyondAGap = stated.hasAGap() ? claim.lock() : null;
+            this.claim = beyondAGap == null ? claim : claim.withLock(null);
             if (claim.head() != null) {
                 onShown(claim.head().header());
             }
@@ -128,12 +135,36 @@ public final class RecoveryPlanner {
                     && (mayBeBase || way.leadsTo(own, earlier))
                     && (claim.lock() == null
                             || way.isKeptBefore(claim.lock().proof().leaf(), earlier));
+            if (mayBeBase
+                    && beyondAGap != null
+                    && way.leadsTo(beyondAGap.proof().leaf(), earlier)) {
+                closeGapAt(reached);
+            }
         }
 
         /** @param certificate with an anchor only if it does not stand alone, and so has no rank */
         void onPassedOver(QuorumProof certificate) {
             if (certificate.anchor() == null) {
                 passedOver = passedOver == null ? certificate.leaf() : higher(passedOver, certificate.leaf());
+            }
+        }
+
+        /** The batches up to there are kept, so a lock that follows them is as good as one that follows the head. */
+        void closeGapAt(CertifiedHeader kept) {
+            LockChain lock = beyondAGap;
+            // Otherwise a liar's head could become the base without its batches (P8).
+            boolean coversHead = claim.head() == null
+                    || !claim.head()
+                            .certificate()
+                            .leaf()
+                            .outranks(kept.certificate().leaf());
+            if (lock != null
+                    && coversHead
+                    && !SuppliedRange.continuing(ChainHead.at(kept.header()), lock.batches())
+                            .isEmpty()) {
+                claim = claim.withLock(lock);
+                beyondAGap = null;
+                isHeadSupplied = true;
             }
         }
 
@@ -181,7 +212,7 @@ public final class RecoveryPlanner {
     private final Verifier verifier;
     private final Map<Integer, RecoveryPlan.Reporter> reporters = new TreeMap<>();
     private final Map<Integer, List<Holding>> holdings = new TreeMap<>();
-    private final Map<Integer, RecoveryBases> enacted = new TreeMap<>();
+    private final EarlierRecoveries earlier;
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
 
     /** Those whose certificates stand alone, and so prove their views. */
@@ -197,6 +228,7 @@ public final class RecoveryPlanner {
         this.group = group;
         this.number = number;
         verifier = verifierFor(roster, group);
+        earlier = new EarlierRecoveries(roster, group, number);
     }
 
     /** The roster as it was before the group's node keys next changed after these bases were worked out. */
@@ -246,7 +278,7 @@ public final class RecoveryPlanner {
         // Like a receipt, such a lock comes without batches, and can only show a loss.
         unreadable.forEach(leaf -> receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher));
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
-        enacted.put(member, report.enacted());
+        earlier.add(report);
         children = Math.max(children, report.children());
         verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
@@ -359,18 +391,16 @@ public final class RecoveryPlanner {
                 range.certificate()));
     }
 
-    /** The bases of each earlier recovery on which the reports agree. There is no plan that rests on any other. */
     private Map<Long, RecoveryBases> undisputed() {
         if (undisputed == null) {
-            undisputed = new TreeMap<>();
-            for (long recovery = 1; recovery < number; recovery++) {
-                RecoveryBases agreed = agreedAmong(versionsOf(recovery));
-                if (agreed != null) {
-                    undisputed.put(recovery, agreed);
-                }
-            }
+            undisputed = earlier.undisputed();
         }
         return undisputed;
+    }
+
+    /** For signing again: what an approved plan of this recovery says of earlier ones stays proven, whichever keys have been retired since. */
+    public void addApproved(RecoveryBases bases) {
+        earlier.addSigned(bases);
     }
 
     /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss, or that a lock is false. */
@@ -403,6 +433,7 @@ public final class RecoveryPlanner {
 
     /** @param approved the plans that a quorum has signed already. One of them may be signed again after the roster has changed */
     public Outcome plan(Set<RecoveryPlan> approved) throws InvalidProofException {
+        holdings.values().forEach(this::closeGapsAtFloor);
         var bases = new ArrayList<RecoveryBases.Base>();
         var losses = new ArrayList<RecoveryPlan.Loss>();
         var unsupplied = new TreeSet<Integer>();
@@ -457,7 +488,9 @@ public final class RecoveryPlanner {
             addLostGovernance(governance.leaf, Math.max(namedHeight, governanceInReceipts), losses);
         }
         long lostHeight = group == GroupTree.ROOT && namedHeight > governance.leaf.height() ? namedHeight : 0;
-        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight, keyEpochOf(roster, group));
+        var unheeded = new TreeSet<Integer>();
+        var kept = new RecoveryBases(
+                number, bases, earlier.behind(bases, unheeded::add), lostHeight, keyEpochOf(roster, group));
         requireNoLostHeadPassesAsKept(kept);
         var plan = new RecoveryPlan(
                 group,
@@ -471,7 +504,14 @@ public final class RecoveryPlanner {
             requireChangeKept(epoch, governance.leaf, governance.epoch);
         }
         strayed.addAll(strayedFrom(kept));
-        return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept));
+        return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept), unheeded);
+    }
+
+    private void closeGapsAtFloor(List<Holding> all) {
+        CertifiedHeader floor = floorOf(all);
+        if (floor != null) {
+            all.forEach(holding -> holding.closeGapAt(floor));
+        }
     }
 
     /**
@@ -641,56 +681,6 @@ public final class RecoveryPlanner {
                         + " or see \"A lost change of the roster\" in docs/guides/recovery.md");
     }
 
-    /** The recoveries in whose views these bases lie, and so on back, as far as any report knows them and there is room. */
-    private List<RecoveryBases> earlierThan(List<RecoveryBases.Base> bases) throws InvalidProofException {
-        var earlier = new ArrayList<RecoveryBases>();
-        var wanted = new TreeSet<Long>();
-        bases.forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
-        int room = RecoveryBases.MAX_BASES;
-        for (Long next = wanted.lower((long) number); next != null && next > 0; next = wanted.lower(next)) {
-            RecoveryBases found = agreedBasesOf(next);
-            if (found != null && found.weight() <= room) {
-                room -= found.weight();
-                earlier.add(found);
-                found.bases().forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
-            }
-        }
-        return earlier;
-    }
-
-    /**
-     * One report's word is enough if no other contradicts it, because a single honest node may be all that remembers. False bases
-     * would make empty nodes refuse the true log, so a dispute takes f + 1 reports to settle.
-     */
-    private @Nullable RecoveryBases agreedBasesOf(long recovery) throws InvalidProofException {
-        Map<RecoveryBases, List<String>> versions = versionsOf(recovery);
-        RecoveryBases agreed = agreedAmong(versions);
-        check(
-                agreed != null || versions.isEmpty(),
-                "the reports disagree about what recovery " + recovery
-                        + " kept, so some of them are false. The sides are " + versions.values()
-                        + ". See docs/guides/recovery.md");
-        return agreed;
-    }
-
-    private Map<RecoveryBases, List<String>> versionsOf(long recovery) {
-        var versions = new LinkedHashMap<RecoveryBases, List<String>>();
-        enacted.forEach((member, known) -> known.only(recovery)
-                .ifPresent(version -> versions.computeIfAbsent(version, _ -> new ArrayList<>())
-                        .add(roster.memberName(member))));
-        return versions;
-    }
-
-    private @Nullable RecoveryBases agreedAmong(Map<RecoveryBases, List<String>> versions) {
-        for (Map.Entry<RecoveryBases, List<String>> version : versions.entrySet()) {
-            if (versions.size() == 1
-                    || version.getValue().size() > roster.group(group).maxFaulty()) {
-                return version.getKey();
-            }
-        }
-        return null;
-    }
-
     /**
      * Only an earlier recovery's own bases tell what it gave up below this plan's. If no report states them truly, a node whose head
      * is such a batch would enact the plan, and serve that batch as kept (P1, P2).
@@ -748,7 +738,8 @@ public final class RecoveryPlanner {
             RecoveryBases.Base base = kept.of(partition);
             for (Holding holding : all) {
                 CertifiedHeader head = holding.claim.head() == null ? holding.stated.head() : null;
-                LockChain lock = holding.claim.lock() == null ? holding.stated.lock() : null;
+                LockChain lock =
+                        holding.claim.lock() == null && holding.beyondAGap == null ? holding.stated.lock() : null;
                 if ((head != null && kept.givesUp(head.certificate().leaf()))
                         || (lock != null && lock.proof().leaf().outranks(base.view(), base.height()))) {
                     unproven.add(holding.member);

@@ -141,7 +141,8 @@ public final class StoppedReplica {
                         seat.ordersGovernance()
                                 ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance))
                                 : 0,
-                        List.copyOf(unreadable.values()))
+                        List.copyOf(unreadable.values()),
+                        status.approved())
                 .signedBy(nodeKey, seat.roster().exchange());
     }
 
@@ -170,9 +171,8 @@ public final class StoppedReplica {
             path.addFirst(batch);
         }
         List<Batch> above = SuppliedRange.continuing(head, path);
-        CertifiedHeader proof = lastIntactUpTo(head);
-        boolean followsProof = !above.isEmpty() && !damage.containsKey(stored.partition());
-        return new NodeReport.Claim(stored.partition(), proof, followsProof ? new LockChain(lock, above) : null);
+        return new NodeReport.Claim(
+                stored.partition(), lastIntactUpTo(head), above.isEmpty() ? null : new LockChain(lock, above));
     }
 
     private ChainHead headOf(RecoveredPartition stored) {

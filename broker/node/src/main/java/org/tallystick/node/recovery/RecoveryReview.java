@@ -43,6 +43,7 @@ public final class RecoveryReview {
     private final Set<Integer> suppliers = new TreeSet<>();
 
     private final Set<Integer> damaged = new TreeSet<>();
+    private final Set<Integer> mayNameThemselves = new TreeSet<>();
     private final RecoveryPlanner planner;
     private final ReceiptWitnesses witnesses;
     private final @Nullable RecoveryPlan approved;
@@ -71,6 +72,9 @@ public final class RecoveryReview {
                 folder.vouchedPlan(own.group(), own.number()).orElse(null);
         Roster then = vouched == null ? roster : RecoveryPlanner.rosterBehind(vouched.bases(), roster, own.group());
         planner = new RecoveryPlanner(then, own.group(), own.number());
+        if (vouched != null) {
+            planner.addApproved(vouched.bases());
+        }
         witnesses = new ReceiptWitnesses(planner);
         Map<Integer, String> invalid = folder.addReportsTo(planner);
         children = Math.max(GroupTree.childrenOfRoot(roster.groups().size()), planner.children());
@@ -98,6 +102,12 @@ public final class RecoveryReview {
                 .forEach(member -> shortcomings.putIfAbsent(member, "claims batches that only retired keys vouch for"));
         outcome.strayed().forEach(member -> shortcomings.put(member, "holds batches that an earlier recovery gave up"));
         damaged.retainAll(outcome.unsupplied());
+        mayNameThemselves.addAll(damaged);
+        for (int member : outcome.unheeded()) {
+            if (shortcomings.putIfAbsent(member, "remembers an earlier recovery that nothing proves") == null) {
+                mayNameThemselves.add(member);
+            }
+        }
         receipts.forEach((file, receipt) -> judge(file, receipt.batch().header()));
     }
 
@@ -219,9 +229,9 @@ public final class RecoveryReview {
         return approved != null;
     }
 
-    /** The members that prove more than is kept, and whose nodes have supplied all that damage has left them. */
-    public Set<Integer> damaged() {
-        return Collections.unmodifiableSet(damaged);
+    /** True if the plan keeps all that the member's node can supply, although it has a shortcoming. */
+    public boolean mayNameItself(int member) {
+        return mayNameThemselves.contains(member);
     }
 
     /** How many partitions keep at least one batch. */

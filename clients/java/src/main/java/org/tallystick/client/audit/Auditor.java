@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.verify.ProvenRecoveries;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
@@ -62,7 +63,7 @@ public final class Auditor {
     private final Map<Node, String> silent = new ConcurrentHashMap<>();
 
     /** The latest that any member has proved. A lost batch keeps its certificate. */
-    private final Map<Integer, RecoveryBases> recoveryByGroup = new ConcurrentHashMap<>();
+    private final ProvenRecoveries recoveries = new ProvenRecoveries();
 
     private final Set<Node> askedToProve = ConcurrentHashMap.newKeySet();
 
@@ -211,14 +212,19 @@ public final class Auditor {
             SignedRecovery proof = await(log, member, ToNode.RecoveryQuery::new) instanceof ToClient.RecoveryProof shown
                     ? shown.proof()
                     : null;
-            if (proof != null && proof.supersedes(recoveryOf(log), roster(), log.group())) {
-                recoveryByGroup.put(log.group(), proof.bases());
+            if (proof != null) {
+                recoveries.onShown(
+                        log.group(),
+                        member,
+                        proof,
+                        roster(),
+                        onlyMember == null ? roster().members().size() : 1);
             }
         }
     }
 
     private RecoveryBases recoveryOf(AuditedLog log) {
-        return recoveryByGroup.getOrDefault(log.certifier(), RecoveryBases.NONE);
+        return recoveries.of(log.certifier());
     }
 
     private long highestKept(AuditedLog log, Map<Integer, CertifiedHeader> heads, AuditReport report) {

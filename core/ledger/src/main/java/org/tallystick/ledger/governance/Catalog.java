@@ -131,11 +131,7 @@ public final class Catalog implements EndedRows.Decisions {
             case DeletionRequest.TYPE -> parse(record, DeletionRequest::read, request -> decisions.open(request, app));
             case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
             case ApprovedRecovery.TYPE ->
-                parse(record, ApprovedRecovery::read, next -> {
-                    String objection = wantsEveryObjection ? recoveries.objectionTo(next, roster) : null;
-                    recoveries.add(next, roster);
-                    return objection;
-                });
+                parse(record, ApprovedRecovery::read, next -> recoveries.add(next, app, roster, wantsEveryObjection));
             case AssignRows.TYPE -> parse(record, AssignRows::read, command -> rowStock.apply(command, app));
             case KeyAnnouncement.TYPE -> parse(record, KeyAnnouncement::read, keys::add);
             case KeyGrant.TYPE -> parse(record, KeyGrant::read, grant -> keys.add(grant, app));
@@ -178,6 +174,11 @@ public final class Catalog implements EndedRows.Decisions {
                 .findFirst()
                 .filter(record -> isSignedByMembers(record, roster))
                 .isEmpty();
+    }
+
+    /** True if {@link #isTooLong} may try every authority key that a seat has had. */
+    public static boolean holdsACharter(Slice slice) {
+        return slice.records().toList().stream().anyMatch(AddGroup::isTypeOf);
     }
 
     /** How long the app's commands may be. */

@@ -1,34 +1,44 @@
 package org.tallystick.ledger.governance;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
 /**
  * The recoveries that the governance log holds. It takes the authority keys of a quorum in one epoch to add one.
  *
  * <p>Any app can log a forged one, and to refute that takes a check for every key that a seat has had. No other record depends on the
- * verdict, so a replay checks no signature, and a record is judged only once somebody asks about its plan (P9).
+ * verdict, so a replay checks no signature, and a record is judged only once somebody asks about its plan. Even then, a sender can bring
+ * about only a few such searches (P9).
  */
 public final class RecoveryLog {
-    /** Of the records of one number that the keys of their time have not all signed, a node judges so many. */
-    private static final int MAX_COSTLY_RECORDS = 16;
+    /** Of one sender's records that the keys of their time have not all signed, so many are tried with retired keys. */
+    private static final int MAX_COSTLY_RECORDS = 8;
+
+    /** A member's authority has an account apart from its apps, so that a stolen app cannot use that up. */
+    private record Sender(String member, boolean isCourier) {}
 
     private static final class Entry {
         final ApprovedRecovery recovery;
         final Roster whenLogged;
-        private @Nullable Boolean isSigned;
+        private final Account account;
         private @Nullable Boolean isByPresentKeys;
+        private @Nullable Boolean isSigned;
 
-        Entry(ApprovedRecovery recovery, Roster whenLogged) {
+        Entry(ApprovedRecovery recovery, Roster whenLogged, Account account) {
             this.recovery = recovery;
             this.whenLogged = whenLogged;
+            this.account = account;
         }
 
         /** By those in use when it was logged, which takes one check for each approval at most. */
@@ -41,13 +51,32 @@ public final class RecoveryLog {
 
         boolean isSigned() {
             if (isSigned == null) {
-                isSigned = recovery.signedIn(whenLogged).isPresent();
+                isSigned = isByPresentKeys()
+                        || (account.covers(this)
+                                && recovery.signedIn(whenLogged).isPresent());
             }
             return isSigned;
         }
     }
 
+    /** It is spent in the order of the log, so no verdict depends on what is asked first. */
+    private static final class Account {
+        final Queue<Entry> unseen = new ArrayDeque<>();
+        private final List<Entry> covered = new ArrayList<>();
+
+        boolean covers(Entry costly) {
+            while (!covered.contains(costly) && covered.size() < MAX_COSTLY_RECORDS) {
+                Entry next = unseen.remove();
+                if (!next.isByPresentKeys()) {
+                    covered.add(next);
+                }
+            }
+            return covered.contains(costly);
+        }
+    }
+
     private final List<Entry> entries = new ArrayList<>();
+    private final Map<Sender, Account> accounts = new HashMap<>();
 
     RecoveryLog() {}
 
@@ -60,20 +89,9 @@ public final class RecoveryLog {
         return listed(plan::equals).map(entry -> entry.recovery).findFirst();
     }
 
-    /** Those of one group with that number, for a replica's thread. Behind many forgeries it may miss one that retired keys have signed. */
+    /** Those of one group with that number. */
     public Stream<ApprovedRecovery> numbered(int group, int number) {
-        var found = new LinkedHashMap<RecoveryPlan, ApprovedRecovery>();
-        int costly = 0;
-        for (Entry entry : entries) {
-            RecoveryPlan plan = entry.recovery.plan();
-            if (plan.group() == group
-                    && plan.number() == number
-                    && !found.containsKey(plan)
-                    && (entry.isByPresentKeys() || (costly++ < MAX_COSTLY_RECORDS && entry.isSigned()))) {
-                found.put(plan, entry.recovery);
-            }
-        }
-        return found.values().stream();
+        return listed(plan -> plan.group() == group && plan.number() == number).map(entry -> entry.recovery);
     }
 
     /** How many records it holds, signed or not. */
@@ -95,17 +113,20 @@ public final class RecoveryLog {
         });
     }
 
-    /** Why a next record would have no effect, or null if it would have one. */
+    /** If asked to, it returns why the record has no effect. Otherwise, or if it has one, it returns null. */
     @Nullable
-    String objectionTo(ApprovedRecovery recovery, Roster roster) {
-        return of(recovery.plan()).isPresent()
-                ? "the log holds this recovery already"
-                : recovery.objectionToListingIn(roster);
-    }
-
-    void add(ApprovedRecovery recovery, Roster roster) {
+    String add(ApprovedRecovery recovery, AppId app, Roster roster, boolean wantsObjection) {
+        boolean isRepeated = wantsObjection && of(recovery.plan()).isPresent();
         if (recovery.namesAQuorumOf(roster)) {
-            entries.add(new Entry(recovery, roster));
+            Account account = accounts.computeIfAbsent(
+                    new Sender(roster.memberName(app.member()), Courier.is(app)), any -> new Account());
+            var entry = new Entry(recovery, roster, account);
+            account.unseen.add(entry);
+            entries.add(entry);
         }
+        if (isRepeated) {
+            return "the log holds this recovery already";
+        }
+        return wantsObjection && of(recovery.plan()).isEmpty() ? recovery.objectionIn(roster) : null;
     }
 }

@@ -1,12 +1,11 @@
 package org.tallystick.ledger.governance;
 
-import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.roster.Roster;
 
-/** A recovery's bases with the authorities' signatures. Nothing less makes a node or a client follow a recovery. */
+/** A recovery's bases with the authorities' signatures. Nothing less makes a node or a client follow a recovery: see {@link RecoveryWitnesses}. */
 public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) implements Encodable {
     /**
      * How many of its signatures are by authority keys that are still in use, or 0 if it proves no recovery of that group.
@@ -15,32 +14,26 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
      * One of those is honest, and signs only a plan that it has worked out from the reports of a quorum that has halted.
      */
     public int signersInUse(Roster roster, int group) {
-        RecoveryPlan plan = approved.plan();
-        if (plan.group() != group
-                || plan.number() != bases.number()
-                || approved.approvals().size() < roster.group(group).quorum()) {
-            return 0;
-        }
-        List<ApprovedRecovery.Approval> others = approved.approvals().stream()
-                .filter(approval -> !approval.isValidFor(plan, roster))
-                .toList();
-        int inUse = approved.approvals().size() - others.size();
+        int inUse = (int) approved.approvals().stream()
+                .filter(approval -> approval.isValidFor(approved.plan(), roster))
+                .count();
         // Retired keys are many, so they are tried only for a plan that an honest member has signed (P9).
-        return inUse > roster.group(group).maxFaulty()
-                        && bases.digest().equals(plan.bases())
-                        && others.stream().allMatch(approval -> approval.wasEverValidFor(plan, roster))
-                ? inUse
-                : 0;
+        return inUse > roster.group(group).maxFaulty() && wasSignedByAQuorum(roster, group) ? inUse : 0;
+    }
+
+    /** With keys of any epoch. */
+    boolean wasSignedByAQuorum(Roster roster, int group) {
+        RecoveryPlan plan = approved.plan();
+        return plan.group() == group
+                && plan.number() == bases.number()
+                && approved.approvals().size() >= roster.group(group).quorum()
+                && bases.digest().equals(plan.bases())
+                && approved.approvals().stream().allMatch(approval -> approval.wasEverValidFor(plan, roster));
     }
 
     /** False does not show a lie. Its sender's roster may be older than this one, or its signers may have to sign again. */
     public boolean isProvenIn(Roster roster, int group) {
         return signersInUse(roster, group) > 0;
-    }
-
-    /** True if it proves a later recovery than the one that is known. */
-    public boolean supersedes(RecoveryBases known, Roster roster, int group) {
-        return bases.number() > known.number() && isProvenIn(roster, group);
     }
 
     public static SignedRecovery read(ByteReader in) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.ledger.governance.ScriptedGovernance.MEMBERS;
 
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,6 +66,31 @@ class ForgedRecordsTest {
                 () -> assertThat(log.catalog.recoveries().numbered(0, 1)).containsExactly(real));
 
         assertThat(searchNanos).isLessThan(2 * twentyChecksEachNanos());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhenAllRecoveriesAreListedOrAudited(boolean isAudited) {
+        ApprovedRecovery late = signed(1, List.copyOf(log.authorities));
+        IntStream.range(0, CHANGES).forEach(i -> log.changeAuthority(i % MEMBERS));
+        Batch forgeries = log.batchOf(
+                0,
+                IntStream.rangeClosed(1, RECORDS)
+                        .mapToObj(number -> signed(number, List.of(forger, forger, forger)))
+                        .toList());
+        var ignored = new ArrayList<String>();
+
+        long nanos = processorNanos(() -> {
+            log.catalog.apply(forgeries, isAudited ? (app, objection) -> ignored.add(objection) : null);
+            assertThat(log.catalog.recoveries().all()).isEmpty();
+        });
+        log.catalog.apply(log.batchOf(1, List.of(late)));
+
+        assertThat(nanos).isLessThan(twentyChecksEachNanos());
+        assertThat(ignored).hasSize(isAudited ? RECORDS : 0);
+        assertThat(log.catalog.recoveries().all())
+                .as("another member's record by retired keys")
+                .containsExactly(late);
     }
 
     private long twentyChecksEachNanos() {

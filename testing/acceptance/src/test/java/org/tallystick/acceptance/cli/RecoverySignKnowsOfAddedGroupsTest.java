@@ -128,7 +128,7 @@ class RecoverySignKnowsOfAddedGroupsTest {
         List<NodeReport.Claim> claims = real.claims().stream()
                 .filter(claim -> mayHold && claim.partition() != Catalog.GOVERNANCE_PARTITION)
                 .toList();
-        byte[] told = new NodeReport(0, member, 1, real.counter(), claims, real.enacted(), null, 1, List.of())
+        byte[] told = new NodeReport(0, member, 1, real.counter(), claims, real.enacted(), null, 1, List.of(), null)
                 .signedBy(
                         NodeConfig.read(exchange.files.configFile(member))
                                 .keys()

@@ -51,7 +51,7 @@ final class RecoveryFetcher {
             SignedRecovery proof = answer instanceof ToClient.RecoveryProof shown ? shown.proof() : null;
             if (proof != null) {
                 link.recoveryShown = named;
-                trusted.learnRecovery(group, proof);
+                trusted.learnRecovery(group, link.member, proof);
             }
             for (Fetch fetch : List.copyOf(fetches.values())) {
                 if (fetch.link.equals(link) || !owesProof(fetch.group, fetch.link)) {

@@ -34,7 +34,7 @@ import org.tallystick.ledger.wire.ToNode;
  * forgetClaim              located -> unlocated
  * onDelivered, onTrimmed   located or pinned -> pinned further on
  * onFetched                pinned -> pinned further on
- * dropLostCheckpoints      pinned, or located at a position -> the same further back, at the same offset
+ * dropLostCheckpoints      pinned, or located at a position -> the same further back, or located, at the same offset
  * </pre>
  */
 public final class Cursor {
@@ -287,14 +287,26 @@ public final class Cursor {
     }
 
     /**
-     * P6: if all that a recovery has lost of what was read is checkpoints, it goes back to before those. Returns true if it has, and
-     * then must be subscribed anew.
+     * P6: if all that a recovery has lost of what was read is checkpoints, it goes back to before those. It does the same to check a batch
+     * that may be kept. Returns true if it has, and then must be subscribed anew.
      */
     public boolean dropLostCheckpoints() {
         ChainHead kept = beforeCheckpoints;
         Position reached = head != null ? Position.after(name, head, view) : origin;
         long keptRecovery = LeaderSchedule.recoveryOf(viewBeforeCheckpoints);
-        if (reached == null || kept == null || reached.batch().equals(kept) || isLost(keptRecovery, kept)) {
+        if (reached == null || kept == null) {
+            return false;
+        }
+        if ((head != null || !reached.batch().equals(kept)) && isPassedOver(reached, kept.height())) {
+            long wanted = nextOffset;
+            startAt(Position.after(name, kept, viewBeforeCheckpoints));
+            nextOffset = wanted;
+            head = null;
+            lastRecovery = 0;
+            divergedInRecovery = 0;
+            return true;
+        }
+        if (reached.batch().equals(kept) || isLost(keptRecovery, kept)) {
             return false;
         }
         // Below its base a recovery's bases do not show what it has replaced, but its log does.
@@ -312,6 +324,17 @@ public final class Cursor {
             startAt(Position.after(name, kept, viewBeforeCheckpoints));
         }
         return true;
+    }
+
+    /** True if the last recovery has kept a longer log from before this position's. Only that log shows what it has at this height. */
+    private boolean isPassedOver(Position reached, long batchHeight) {
+        KeptHead kept = known.keptOf(partition);
+        long recovery = LeaderSchedule.recoveryOf(reached.view());
+        return kept != null
+                && isLost(recovery, reached.batch())
+                && kept.heightKeptOf(recovery) == 0
+                && batchHeight > 0
+                && batchHeight < kept.line().get(0).height();
     }
 
     /** Why reading ends if a recovery has lost the creation of the topic. */

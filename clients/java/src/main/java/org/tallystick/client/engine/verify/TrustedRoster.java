@@ -1,7 +1,6 @@
 package org.tallystick.client.engine.verify;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -45,7 +44,7 @@ public final class TrustedRoster {
     private final Consumer<Roster> onGroupsAdded;
     private final NavigableMap<Integer, Placement> topicsByFirstPartition = new TreeMap<>();
     private final NavigableMap<Integer, Placement> unconfirmedTopics = new TreeMap<>();
-    private final Map<Integer, RecoveryBases> recoveryByGroup = new HashMap<>(0);
+    private final ProvenRecoveries recoveries = new ProvenRecoveries();
     private Roster roster;
     private Verifier verifier;
 
@@ -159,16 +158,14 @@ public final class TrustedRoster {
                 : -1;
     }
 
-    /** Follows a later recovery of the group if the authorities have signed it. No number of members' words would do (P2, P6). */
-    public void learnRecovery(int group, SignedRecovery shown) {
-        if (shown.supersedes(recoveryOf(group), roster, group)) {
-            recoveryByGroup.put(group, shown.bases());
-        }
+    /** Follows a later recovery of the group if the authorities have signed it. No number of members' words would do without that (P2, P6). */
+    public void learnRecovery(int group, int member, SignedRecovery shown) {
+        recoveries.onShown(group, member, shown, roster, members.all().size());
     }
 
-    /** The latest of the group that any member has proved. There may have been another since. */
+    /** The latest of the group that the members have proved. There may have been another since. */
     public RecoveryBases recoveryOf(int group) {
-        return recoveryByGroup.getOrDefault(group, RecoveryBases.NONE);
+        return recoveries.of(group);
     }
 
     /** The same, of the group that orders this partition. */

@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,10 +19,17 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -198,6 +206,30 @@ class ReadingAfterALossTest {
     @Test
     void norDoTwoThatShowAPlanWhichNobodyHasEnacted() {
         assertThatASubscriberReadsOnPast(2, 5);
+    }
+
+    /** The plan was dropped. It has the true one's number, and would give up the whole log. */
+    @Test
+    void aRivalPlanThatRetiredKeysCompleteDoesNotTakeTheEnactedOnesPlace() {
+        exchange.log.recover(FIRST_ID, 1);
+        Roster roster = exchange.latestRoster;
+        var holder = new Member(
+                roster.memberName(4),
+                SigningKey.generate(new SplittableRandom(4711)).verifyingKey());
+        CertifiedRange any = exchange.log.of(Catalog.GOVERNANCE_PARTITION).get(0);
+        exchange.latestRoster = roster.with(new Amendment(
+                new SeatChange(1, 4, holder, true, List.of()),
+                1_000,
+                new EpochProof(1, any.first(), any.certificate())));
+        inventARecoveryAt(2, 5);
+
+        var reader = exchange.app();
+        reader.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(20_000);
+
+        assertThat(reader.errors).isEmpty();
+        assertThat(reader.texts()).containsExactly("kept");
+        assertThat(reader.messages.get(0).possiblyStale()).isFalse();
     }
 
     @Test

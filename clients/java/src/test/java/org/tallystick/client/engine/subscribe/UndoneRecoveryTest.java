@@ -17,6 +17,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -93,6 +94,37 @@ class UndoneRecoveryTest {
         subscribers.add(subscriber);
         subscriber.seek(FIRST, saved);
         return app;
+    }
+
+    /** It has read its last batch under a certificate of the first recovery, which the second passes over for a longer log. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRunningSubscriberGoesByTheHashOfABatchThatBothMayHaveKept(boolean isKept) {
+        reader.engine.close();
+        exchange.write(FIRST_ID, "longer");
+        List<CertifiedRange> log = exchange.log.of(FIRST_ID);
+        List<CertifiedRange> longer = List.copyOf(log.subList(1, 3));
+        exchange.log.recover(FIRST_ID, 1);
+        if (isKept) {
+            log.add(exchange.log.certify(longer.get(0).first(), LeaderSchedule.firstViewOf(1, 7), 0, 5));
+        } else {
+            exchange.write(FIRST_ID, "rival");
+        }
+        App app = exchange.app();
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(1_000);
+
+        log.remove(1);
+        exchange.log.recoverWith(FIRST_ID, longer);
+        exchange.runFor(20_000);
+
+        if (isKept) {
+            assertThat(app.errors).isEmpty();
+            assertThat(app.texts()).containsExactly("kept", "disputed", "longer");
+        } else {
+            assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+            assertThat(app.texts()).containsExactly("kept", "rival");
+        }
     }
 
     /** The stale members prove what the first recovery kept. */

@@ -149,7 +149,7 @@ class ReadUnderAForgedViewTest {
     }
 
     private void hear(RecoveryBases kept) {
-        trusted.learnRecovery(0, log.sign(kept, 5));
+        trusted.learnRecovery(0, 0, log.sign(kept, 5));
         known.conclude(Collections.nCopies(5, kept.number()));
     }
 

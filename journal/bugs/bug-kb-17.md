@@ -1,0 +1,13 @@
+# KB-17: a liar fed a lost branch to an empty node
+
+**Found by.** A model that listed the known bugs from the documents and the code.
+
+**How it showed.** A rebuilt node reached a liar first, stored batches that a recovery had given up, and never voted in that partition.
+
+**Cause.** It took any certified history from its first peer, before it had heard of the recovery.
+
+**Fix.** After a start, the core takes no peer's range or lock until q − 1 peers have stated no later recovery than its own. A quorum enacted the recovery, and shares an honest member with those.
+
+**Cost.** A node that starts while fewer than q members run serves what it has, and no longer catches up until they do.
+
+**Test.** `LostBranchTest#aLiarCannotFeedItToAnEmptyNodeThatHasYetToHearOfTheRecovery`. `ForgottenLostTopicTest` needs a node that has been fed, so there four peers now hide the recovery in place of two.
