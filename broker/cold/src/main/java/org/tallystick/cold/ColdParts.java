@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import org.tallystick.cold.segment.SegmentDraft;
 import org.tallystick.cold.segment.SegmentName;
-import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.storage.Store;
 
@@ -41,11 +40,7 @@ record ColdParts(
         bucket.stampAgain();
         log.forget(partition);
         store.localLog().recall(partition, afterHeight, lastHeight);
-        try {
-            var _ = store.readBatch(partition, afterHeight + 1);
-            var _ = store.localLog().stateAfter(partition, afterHeight);
-        } catch (DamagedHistoryException expected) {
-            // That has put it on the list for repairs, and each repair adds the next height if that is missing too.
-        }
+        // Each repair adds the next height if that is missing too.
+        store.listIfDamaged(partition, afterHeight + 1);
     }
 }

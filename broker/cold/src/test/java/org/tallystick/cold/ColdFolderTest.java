@@ -356,6 +356,30 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aBlockIsWrittenAnewThoughItsStartAndItsBatchesSurviveInDifferentObjects() throws IOException {
+        grow(3, Retention.DEFAULT);
+        SegmentDraft again = new SegmentCutter(node.store, ColdNode.SETTINGS)
+                .cut(PARTITION, 1, 1)
+                .draft();
+        goCold();
+        var _ = new NodeBucket(
+                        new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS), log.seat(), new ColdCounters(_ -> {}))
+                .put(Objects.requireNonNull(again));
+        for (int copy = 0; copy < 2; copy++) {
+            String key = objects.segments().get(copy);
+            byte[] bytes = objects.whole(key);
+            bytes[FaultyObjects.nameOf(key).orElseThrow().directoryBytes() + 5000 * copy] ^= 1;
+            objects.put(key, bytes);
+        }
+
+        IntStream.range(0, 3).forEach(_ -> node.pass(UPLOAD_MILLIS));
+        long faults = node.cold().counters().faults.sum();
+        node.pass(UPLOAD_MILLIS);
+
+        assertThat(node.cold().counters().faults.sum()).isPositive().isEqualTo(faults);
+    }
+
+    @Test
     void aFullStoreStillExpiresAndThenTakesSegmentsAgain() {
         grow(6, Retention.DEFAULT);
         List<String> segments = objects.segments();

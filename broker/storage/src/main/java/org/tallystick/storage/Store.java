@@ -247,6 +247,11 @@ public final class Store implements Journal, History, AutoCloseable {
         return holeSurvey;
     }
 
+    /** Adds the height to {@link #damage}, unless some one copy of its block is whole. */
+    public void listIfDamaged(int partition, long height) {
+        historyRepair.isReadable(partition, height, height);
+    }
+
     /** The heights after which to ask peers for a good copy. An item goes when it is repaired or trimmed. */
     public List<Height> damage() {
         return historyRepair.damage();

@@ -136,7 +136,8 @@ public final class HistoryRepair {
         }
     }
 
-    private boolean isReadable(int partition, long from, long to) {
+    /** What is not goes on the list of damage. */
+    public boolean isReadable(int partition, long from, long to) {
         LogBounds bounds = storeState.bounds(partition);
         long first = Math.max(from, bounds.start().height() + 1);
         try {
