@@ -80,7 +80,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
 | [a-set-aside-commit-changed-hands](a-set-aside-commit-changed-hands.md) | A retired key's COMMIT could pass for its successor's |
 | [bug-safe-201](bug-safe-201.md) | SAFE-201: after a resume from cold history, a replica prepared a rival of its view's base |
-| [bug-kb-9](bug-kb-9.md) | KB-9: a leap of the clocks trimmed messages early once the retention was shortened |
+| [bug-kb-9](bug-kb-9.md) | KB-9: leaps of the clocks trimmed messages early |
 
 ## Positions and groups
 

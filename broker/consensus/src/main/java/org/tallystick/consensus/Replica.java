@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.consensus.core.Checkpoints;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -54,6 +55,7 @@ import org.tallystick.consensus.health.Shortage;
 import org.tallystick.consensus.health.ShutdownProgress;
 import org.tallystick.consensus.health.Strain;
 import org.tallystick.consensus.health.UsualDelay;
+import org.tallystick.consensus.health.WatchedTime;
 import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
@@ -132,6 +134,7 @@ public final class Replica {
     private final LaneQueues lanes;
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
+    private final WatchedTime watchedTime;
     private final PreferredLeaders preferredLeaders;
     private final JointChanges jointChanges;
     private final ControlledShutdown shutdown;
@@ -173,6 +176,7 @@ public final class Replica {
     private long governanceFollowedUp;
     private int seatChangesHeeded;
     private boolean hasHeldATrim;
+    private boolean awaitsAStatedTime;
     private long leaderChanges;
     private long certifiedBatches;
 
@@ -228,6 +232,7 @@ public final class Replica {
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
         checkpointSchedule = new CheckpointSchedule(
                 env, partitions, core.checkpoints(), peers, pacemaker, timeout, this::mayProposeTrims);
+        watchedTime = new WatchedTime(env, peers, timeout);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
         jointChanges = new JointChanges(env, core, peers, pacemaker, waves);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
@@ -246,7 +251,17 @@ public final class Replica {
                 pacemaker);
         prefetch = new Prefetch(partitions, requests, timeout);
         proposer = new Proposer(
-                env, core, backlogs, requests, prefetch, checkpointSchedule, pacemaker, disk, waves, lanes);
+                env,
+                core,
+                backlogs,
+                requests,
+                prefetch,
+                checkpointSchedule,
+                watchedTime,
+                pacemaker,
+                disk,
+                waves,
+                lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
@@ -571,7 +586,8 @@ public final class Replica {
                 governanceFetcher.step();
                 followUpGovernance();
             }
-            if (hasHeldATrim && mayPrepareTrims()) {
+            if (awaitsAStatedTime || (hasHeldATrim && mayPrepareTrims())) {
+                awaitsAStatedTime = false;
                 hasHeldATrim = false;
                 core.retryAll();
             }
@@ -715,6 +731,10 @@ public final class Replica {
         @Override
         public boolean hasRoomFor(Partition partition, int leader, Batch batch) {
             Checkpoint checkpoint = batch.checkpoint();
+            if (checkpoint != null && !Checkpoints.hasItsTimePassed(partition, checkpoint)) {
+                awaitsAStatedTime = true;
+                return false;
+            }
             if (checkpoint != null
                     && partition.chain.dropsRecords(checkpoint)
                     && !partition.isDeletedAt(batch.governanceHeight())
@@ -731,6 +751,11 @@ public final class Replica {
         @Override
         public boolean isWithinRates(int leader, Batch batch) {
             return quotas.admitsAll(batch, leader);
+        }
+
+        @Override
+        public boolean statesEnoughTime(Partition partition, Batch checkpoint) {
+            return watchedTime.admits(partition, checkpoint);
         }
 
         @Override

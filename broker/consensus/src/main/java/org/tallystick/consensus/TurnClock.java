@@ -7,15 +7,24 @@ final class TurnClock implements Clock {
     /** A smaller gain is within the spare time of the shortest retention. */
     private static final long LEAP_MILLIS = 50;
 
+    /** So is a gain of one part in so many. Any more adds up. */
+    private static final int DRIFT_PARTS = 18;
+
     private long now;
     private long wallMillis;
+    private long startedAt = NEVER;
     private long steadySince = NEVER;
+    private long gainedMicros;
 
     void set(long monotonicMicros, long newWallMillis) {
-        long gainedMillis = newWallMillis - wallMillis - (monotonicMicros - now) / 1000;
-        if (steadySince == NEVER || gainedMillis >= LEAP_MILLIS) {
+        long passedMicros = monotonicMicros - now;
+        long allowedMicros = passedMicros + passedMicros / DRIFT_PARTS;
+        gainedMicros = Math.max(0, gainedMicros + 1000 * (newWallMillis - wallMillis) - allowedMicros);
+        if (startedAt == NEVER || gainedMicros >= 1000 * LEAP_MILLIS) {
             steadySince = monotonicMicros;
+            gainedMicros = 0;
         }
+        startedAt = startedAt == NEVER ? monotonicMicros : startedAt;
         now = monotonicMicros;
         wallMillis = newWallMillis;
     }
@@ -23,6 +32,11 @@ final class TurnClock implements Clock {
     @Override
     public long now() {
         return now;
+    }
+
+    @Override
+    public long startedAt() {
+        return startedAt == NEVER ? now : startedAt;
     }
 
     @Override

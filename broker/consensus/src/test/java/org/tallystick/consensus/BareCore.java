@@ -128,6 +128,11 @@ public final class BareCore implements Clock {
     }
 
     @Override
+    public long startedAt() {
+        return 0;
+    }
+
+    @Override
     public long steadyMillis() {
         return now() / 1000;
     }

@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.log.FormatLevel;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -24,18 +26,25 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 
 /** A following group is away while group 0 decides something. It then needs a while to hear from group 0 again. */
+@ParameterizedClass
+@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
 class MissedDecisionsTest {
     private static final int GROUP = 1;
     private static final int PARTITION = 2;
     private static final Retention BRIEF = new Retention(25_000, Retention.UNLIMITED);
 
-    private final MemoryExchange exchange = new MemoryExchange(2);
+    private final MemoryExchange exchange;
 
-    MissedDecisionsTest() {
+    /** From level 3 no outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
+    private final long uncountedMicros;
+
+    MissedDecisionsTest(int level) {
+        exchange = MemoryExchange.atLevel(level, 2);
+        uncountedMicros = level == FormatLevel.SECOND ? 0 : 90 * SECOND;
         exchange.govern(new CreateTopic("topic", 2, BRIEF, false, 2));
         node(0).submit(message(0));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
-        // An outage counts towards a retention only if the records have seen as long a one before.
+        // At level 2 an outage counts towards a retention only if the records have seen as long a one before.
         // Both include the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
         exchange.happensWithin(110 * SECOND, () -> false);
@@ -91,7 +100,7 @@ class MissedDecisionsTest {
         comeBack(true);
         exchange.hearsParent = _ -> true;
 
-        assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isTrue();
+        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed)).isTrue();
     }
 
     @Test

@@ -7,6 +7,8 @@ import static org.tallystick.consensus.MemoryExchange.SECOND;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
@@ -14,6 +16,7 @@ import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** A topic that keeps all for ever has been idle for twelve minutes, or so its clocks say. Its retention is then cut to nine. */
 class ShortenedWhileIdleTest {
@@ -35,6 +38,17 @@ class ShortenedWhileIdleTest {
         assertThat(isTrimmedSoonAfterTheCut()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void alsoIfItsLeaderOrAVoterHasJustRestarted(int afterTheLeader) {
+        exchange.happensWithin(720 * SECOND, () -> false);
+        int member = (LeaderSchedule.leader(PARTITION, 0, MEMBERS) + afterTheLeader) % MEMBERS;
+        exchange.start(0, member, exchange.node(0, member).journal());
+        exchange.runFor(30 * SECOND);
+
+        assertThat(isTrimmedAfterTheCutWithin(100 * SECOND)).isTrue();
+    }
+
     @Test
     void butNotIfTheirClocksHaveLeapt() {
         IntStream.range(0, MEMBERS).forEach(member -> exchange.node(0, member).clockErrorMillis = 720_000);
@@ -43,6 +57,10 @@ class ShortenedWhileIdleTest {
     }
 
     private boolean isTrimmedSoonAfterTheCut() {
+        return isTrimmedAfterTheCutWithin(20 * SECOND);
+    }
+
+    private boolean isTrimmedAfterTheCutWithin(long micros) {
         var cut = new SetRetention("topic", new Retention(540_000, Retention.UNLIMITED));
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(cut));
         exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
@@ -50,7 +68,7 @@ class ShortenedWhileIdleTest {
             exchange.govern(MotionVote.sign(
                     exchange.roster.exchange(), exchange.authorityOf(voter), motion.digest(), voter, true));
         }
-        return exchange.happensWithin(20 * SECOND, () -> {
+        return exchange.happensWithin(micros, () -> {
             Checkpoint last =
                     exchange.node(0, 0).log(PARTITION).getLast().last().checkpoint();
             return last != null && last.start().height() > 0;

@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.log.FormatLevel;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -32,19 +34,26 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** The power fails everywhere when a decision has been acknowledged, and no disk has its certificate yet. It comes back 100 s later. */
+@ParameterizedClass
+@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
 class UncertifiedDecisionTest {
     private static final int LOG = Catalog.GOVERNANCE_PARTITION;
     private static final int PARTITION = 1;
     private static final int LASTING = 2;
 
-    private final MemoryExchange exchange = new MemoryExchange(1);
+    private final MemoryExchange exchange;
 
-    UncertifiedDecisionTest() {
+    /** From level 3 no outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
+    private final long uncountedMicros;
+
+    UncertifiedDecisionTest(int level) {
+        exchange = MemoryExchange.atLevel(level, 1);
+        uncountedMicros = level == FormatLevel.SECOND ? 0 : 90 * SECOND;
         exchange.govern(new CreateTopic("topic", 1, new Retention(25_000, Retention.UNLIMITED), false, 1));
         exchange.govern(new CreateTopic("lasting", 1));
         node(0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
-        // An outage counts towards a retention only if the records have seen as long a one before.
+        // At level 2 an outage counts towards a retention only if the records have seen as long a one before.
         // Both include the further minute for which a trim waits after a restart.
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
         exchange.happensWithin(110 * SECOND, () -> false);
@@ -72,7 +81,7 @@ class UncertifiedDecisionTest {
         cutThePower();
         node(governanceLeader()).isUp = false;
 
-        assertThat(exchange.happensWithin(30 * SECOND, this::isTrimmedAnywhere)).isEqualTo(!isLengthened);
+        assertThat(exchange.happensWithin(30 * SECOND + uncountedMicros, this::isTrimmedAnywhere)).isEqualTo(!isLengthened);
     }
 
     @Test
@@ -81,7 +90,7 @@ class UncertifiedDecisionTest {
 
         cutThePower();
 
-        assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isTrue();
+        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed)).isTrue();
     }
 
     /** The leader of the governance log stays down, so the topic is ready first. */

@@ -51,7 +51,7 @@ class UpgradeFromLevelOneTest {
 
     @Test
     void anOldExchangeLogsItsUpgradeOnceAndUnasked() {
-        restartAll(new JournalRecord.Held(old), new JournalRecord.Adopted(proof(Phase.ATTEST)));
+        restartAll(new JournalRecord.Held(old), new JournalRecord.Adopted(exchange.proof(Phase.ATTEST, old)));
 
         assertThat(levels(GOVERNANCE)).containsExactly(1, 2);
     }
@@ -61,7 +61,7 @@ class UpgradeFromLevelOneTest {
         restartAll(
                 new JournalRecord.Held(old),
                 new JournalRecord.Prepared(Leaf.of(0, old)),
-                new JournalRecord.Adopted(proof(Phase.PREPARE)));
+                new JournalRecord.Adopted(exchange.proof(Phase.PREPARE, old)));
         exchange.govern(new CreateTopic("topic", 1));
 
         assertThat(log(GOVERNANCE).getFirst().encode()).isEqualTo(old.encode());
@@ -74,7 +74,7 @@ class UpgradeFromLevelOneTest {
 
         restartAll(
                 new JournalRecord.Held(old),
-                new JournalRecord.Adopted(proof(Phase.ATTEST)),
+                new JournalRecord.Adopted(exchange.proof(Phase.ATTEST, old)),
                 new JournalRecord.RecoveryStatus(1, counter(), bases));
 
         assertThat(levels(GOVERNANCE)).containsExactly(1, 2);
@@ -119,16 +119,6 @@ class UpgradeFromLevelOneTest {
                 exchange.wallMillis(),
                 governanceHeight,
                 List.of(slice.slice()));
-    }
-
-    private QuorumProof proof(Phase phase) {
-        var bundle = new Bundle(List.of(Leaf.of(0, old)));
-        List<Statement> vote = List.of(new Statement.Vote(phase, bundle.id(), LeafSet.ALL));
-        List<SignedVote> votes = IntStream.range(0, 5)
-                .mapToObj(member -> Envelope.sign(exchange.roster, 0, member, exchange.signingKeyOf(0, member), vote))
-                .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(0)))
-                .toList();
-        return new QuorumProof(phase, Leaf.of(0, old), bundle.pathOf(0), votes);
     }
 
     private long counter() {

@@ -79,10 +79,8 @@ class WaryTrimsTest {
         MemoryExchange.Node leader = exchange.node(0, LEADER);
 
         for (int second = 0; second < 150 && !isTrimmed(); second++) {
-            while (leader.clockErrorMillis < 2000L * Math.clamp(second - 10L, 0, 14)) {
-                leader.clockErrorMillis += 10;
-                leader.replica.setTime(exchange.now, exchange.wallMillis() + leader.clockErrorMillis);
-            }
+            leader.clockErrorMillis = 2000L * Math.clamp(second - 10L, 0, 14);
+            leader.monotonicErrorMicros = 1000 * leader.clockErrorMillis;
             if (second >= 25 && second < 25 + restarts) {
                 VOTERS.forEach(this::restart);
             }

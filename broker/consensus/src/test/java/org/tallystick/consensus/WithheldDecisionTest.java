@@ -1,5 +1,7 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.log.FormatLevel;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -27,14 +29,21 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /** A topic of group 0 has had its retention lengthened, and its leader lacks that decision when the old one runs out. */
+@ParameterizedClass
+@ValueSource(ints = {FormatLevel.SECOND, FormatLevel.THIRD})
 class WithheldDecisionTest {
     private static final int LOG = Catalog.GOVERNANCE_PARTITION;
     private static final int PARTITION = 1;
     private static final int LEADER = 1;
 
-    private final MemoryExchange exchange = new MemoryExchange(1);
+    private final MemoryExchange exchange;
 
-    WithheldDecisionTest() {
+    /** From level 3 no outage or leap ages a record, so the retention and the wary minute have yet to pass after one. */
+    private final long uncountedMicros;
+
+    WithheldDecisionTest(int level) {
+        exchange = MemoryExchange.atLevel(level, 1);
+        uncountedMicros = level == FormatLevel.SECOND ? 0 : 90 * SECOND;
         exchange.govern(new CreateTopic("topic", 1, new Retention(25_000, Retention.UNLIMITED), false, 1));
         node(0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
@@ -84,7 +93,7 @@ class WithheldDecisionTest {
         assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isFalse();
     }
 
-    /** A leap ages only records that have seen as long a one before. The retention that stays is the control. */
+    /** At level 2 a leap ages only records that have seen as long a one before. The retention that stays is the control. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void norIfTheyHaveBeenSuspendedBefore(boolean isLengthened) {
@@ -98,7 +107,7 @@ class WithheldDecisionTest {
 
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis += 100_000);
 
-        assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isEqualTo(!isLengthened);
+        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed)).isEqualTo(!isLengthened);
     }
 
     private void lengthen() {

@@ -4,6 +4,7 @@ import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Limits;
 
 /** What a voter requires of a new batch before it prepares it. The inspector has already checked all that needs no state. */
@@ -25,11 +26,13 @@ final class BatchRules {
     /** What fails here may pass later. A batch must follow the tip, so offsets have no gaps (P2). */
     boolean isNext(Partition partition, Slot slot) {
         Chain chain = partition.chain;
+        Checkpoint checkpoint = slot.batch.checkpoint();
         return slot.batch.follows(chain.tip())
                 && slot.batch.governanceHeight() <= partitions.governanceHeight()
                 && !chain.awaitsGovernanceCertificate()
                 && chain.backsLessThan(Limits.MAX_RANGE_BATCHES, Limits.MAX_RANGE_BYTES - Limits.MAX_BATCH_BYTES)
-                && vetoes.hasRoomFor(partition, slot.proposer(), slot.batch);
+                && vetoes.hasRoomFor(partition, slot.proposer(), slot.batch)
+                && (checkpoint == null || Checkpoints.hasItsTimePassed(partition, checkpoint));
     }
 
     /** What fails here is rejected for good. */
@@ -45,7 +48,7 @@ final class BatchRules {
             return false;
         }
         if (batch.isCheckpoint()) {
-            return checkpoints.isValid(partition, batch, clock);
+            return checkpoints.isValid(partition, batch, clock) && vetoes.statesEnoughTime(partition, batch);
         }
         // Each slice comes from its publisher (P6), and carries that publisher's next sequence number (P4).
         return slot.isAdmitted

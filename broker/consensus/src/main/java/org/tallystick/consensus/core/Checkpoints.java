@@ -15,7 +15,7 @@ import org.tallystick.ledger.log.Retention;
 
 /**
  * Which checkpoint is due in a partition. That follows from the chain and the governance log, so a leader has no say in what is
- * trimmed, except that it may be wary of the clocks, and in a following group may leave a trim for later. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
+ * trimmed, except that it states the time that it has watched, may be wary of the clocks, and in a following group may leave a trim for later. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
  * publishers ask for.
  */
 public final class Checkpoints {
@@ -95,6 +95,7 @@ public final class Checkpoints {
      * epoch is due at once, and so is the first after a placement or a recovery.
      *
      * @param steadyMillis the least {@link Clock#steadyMillis} of any voter
+     * @param watchedMillis the time to state, where the leader has a say in that
      */
     public @Nullable Checkpoint next(
             Partition partition,
@@ -102,11 +103,33 @@ public final class Checkpoints {
             long clockMillis,
             long governanceHeight,
             boolean mayTrim,
-            long steadyMillis) {
+            long steadyMillis,
+            long watchedMillis) {
         LogSummary atTip = partition.chain.summariesAtTip().getFirst();
-        Ageing.Trust trust = Ageing.Trust.after(steadyMillis, partition.retentionAt(governanceHeight));
-        Checkpoint due = next(partition, atTip, timeMillis, clockMillis, governanceHeight, trust);
+        var choice =
+                new Choice(watchedMillis, Ageing.mustBeWary(steadyMillis, partition.retentionAt(governanceHeight)));
+        Checkpoint due = next(partition, atTip, timeMillis, clockMillis, governanceHeight, choice);
         return due == null || mayTrim ? due : due.keepingRecordsAfter(atTip.start());
+    }
+
+    /** What a leader decides beside the date. */
+    private record Choice(long watchedMillis, boolean isWary) {}
+
+    /** The first of level 3 takes back the stride for which a leap could count until then, since the retention may yet be shortened. */
+    private long watchedMillis(Partition partition, LogSummary atTip, long governanceHeight, Choice choice) {
+        if (partition.id == Catalog.GOVERNANCE_PARTITION
+                || partitions.catalog().levelFor(partition.id, governanceHeight) < FormatLevel.THIRD) {
+            return Checkpoint.UNWATCHED;
+        }
+        return atTip.isWatched()
+                ? Math.max(0, choice.watchedMillis)
+                : -Ageing.strideMillis(partition.retentionAt(atTip.checkpointedUnder()));
+    }
+
+    /** False while it states more time than this replica's {@link Stopwatch} allows. */
+    public static boolean hasItsTimePassed(Partition partition, Checkpoint proposed) {
+        return proposed.watchedMillis()
+                <= (partition.chain.backsCheckpoint() ? 0 : partition.stopwatch.allowedMillis(proposed.retention()));
     }
 
     private @Nullable Checkpoint next(
@@ -115,7 +138,7 @@ public final class Checkpoints {
             long timeMillis,
             long clockMillis,
             long governanceHeight,
-            Ageing.Trust trust) {
+            Choice choice) {
         Placements placements = placementsOf(partition);
         boolean isFirstOfEpoch = atTip.checkpointedIn() < epochs.at(governanceHeight);
         long dueSince = isFirstOfEpoch
@@ -127,7 +150,10 @@ public final class Checkpoints {
         Retention retention = partition.retentionAt(governanceHeight);
         Checkpoint due = partition.chain.checkpointAt(
                 atTip, timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
-        due = due != null && trust != Ageing.Trust.USUAL ? atTip.under(trust, due, timeMillis) : due;
+        if (due != null) {
+            long watchedMillis = watchedMillis(partition, atTip, governanceHeight, choice);
+            due = atTip.withItsTrim(due.watchedFor(watchedMillis), timeMillis, choice.isWary);
+        }
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());
@@ -135,28 +161,24 @@ public final class Checkpoints {
 
     /** A voter's own clock must agree, because a false date could expire a whole log. Any voter takes a wary trim (P8). */
     boolean isValid(Partition partition, Batch batch, long clockMillis) {
-        Ageing.Trust most = Ageing.Trust.after(clock.steadyMillis(), partition.retentionAt(batch.governanceHeight()));
-        return (most != Ageing.Trust.WARY && isValid(partition, batch, clockMillis, Ageing.Trust.USUAL))
-                || isValid(partition, batch, clockMillis, Ageing.Trust.WARY)
-                || (most == Ageing.Trust.WATCHED && isValid(partition, batch, clockMillis, most));
+        long watchedMillis = Objects.requireNonNull(batch.checkpoint()).watchedMillis();
+        boolean mustBeWary = Ageing.mustBeWary(clock.steadyMillis(), partition.retentionAt(batch.governanceHeight()));
+        return partition.chain.summariesAtTip().stream()
+                .anyMatch(atTip ->
+                        (!mustBeWary && isValid(partition, atTip, batch, clockMillis, new Choice(watchedMillis, false)))
+                                || isValid(partition, atTip, batch, clockMillis, new Choice(watchedMillis, true)));
     }
 
-    private boolean isValid(Partition partition, Batch batch, long clockMillis, Ageing.Trust trust) {
-        var atTip = partition.chain.summariesAtTip();
-        return isValid(partition, atTip.getFirst(), batch, clockMillis, trust)
-                || (atTip.size() > 1 && isValid(partition, atTip.getLast(), batch, clockMillis, trust));
-    }
-
-    private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis, Ageing.Trust trust) {
+    private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis, Choice choice) {
         long height = batch.governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.timeMillis();
         Checkpoint proposed = Objects.requireNonNull(batch.checkpoint());
-        Checkpoint due = next(partition, atTip, time, clockMillis, height, trust);
+        Checkpoint due = next(partition, atTip, time, clockMillis, height, choice);
         // A leader that may lack a decision must not trim, and its other checkpoints cannot wait for the parent group
         // (P8).
         boolean mayKeep = partitions.get(Catalog.GOVERNANCE_PARTITION) == null && !partition.isDeletedAt(height);
-        return (isHarmless(partition, atTip, time, clockMillis, height, trust)
+        return (isHarmless(partition, atTip, batch, clockMillis, choice.isWary)
                         || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
@@ -167,10 +189,11 @@ public final class Checkpoints {
 
     /** Any time that an honest clock may show is allowed (P8), unless it would cut a retention short. A deleted topic has none to cut. */
     private static boolean isHarmless(
-            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long height, Ageing.Trust trust) {
-        return Math.abs(timeMillis - clockMillis) <= Retention.MAX_CLOCK_SLACK_MILLIS
-                && (partition.isDeletedAt(height)
-                        || atTip.keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(height), trust));
+            Partition partition, LogSummary atTip, Batch batch, long clockMillis, boolean isWary) {
+        Checkpoint proposed = Objects.requireNonNull(batch.checkpoint());
+        return Math.abs(batch.timeMillis() - clockMillis) <= Retention.MAX_CLOCK_SLACK_MILLIS
+                && (partition.isDeletedAt(batch.governanceHeight())
+                        || atTip.keepsAllThatIsOwed(proposed, batch.timeMillis(), clockMillis, isWary));
     }
 
     /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */

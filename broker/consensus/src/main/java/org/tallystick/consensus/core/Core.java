@@ -74,7 +74,15 @@ public final class Core {
         var holdings = new Holdings(seat.size(), listener::onAbandoned);
         epochs = new Epochs(seat, effects);
         shared = new Partition.Shared(
-                seat, epochs, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
+                seat,
+                clock,
+                epochs,
+                eligibility,
+                groupCommit,
+                holdings,
+                new Invariants(),
+                listener,
+                new ArrayDeque<>());
         partitions = new Partitions(shared, clock, effects, recovered.governance());
         checkpoints = new Checkpoints(partitions, epochs, eligibility, clock, clockToleranceMillis);
         certification = new Certification(partitions, epochs, shared, effects);

@@ -82,6 +82,7 @@ public final class Partition {
     /** What all of a replica's partitions have in common. */
     record Shared(
             Seat seat,
+            Clock clock,
             Epochs epochs,
             Eligibility eligibility,
             GroupCommit groupCommit,
@@ -91,6 +92,7 @@ public final class Partition {
             Queue<Partition> changed) {}
 
     public final int id;
+    public final Stopwatch stopwatch;
     /** True if its topic has every replica check every signature. Its slices travel without tags. */
     public final boolean checksSignatures;
 
@@ -154,6 +156,7 @@ public final class Partition {
         this.checksSignatures = topic != null && topic.latest().checksSignatures();
         this.isRestricted = topic != null && topic.hasRestrictedPublishers();
         this.shared = shared;
+        this.stopwatch = new Stopwatch(shared.clock);
         this.id = stored.partition();
         this.index = index;
         this.createdAt = catalog.createdAtHeight(id);
@@ -298,6 +301,9 @@ public final class Partition {
             shared.groupCommit.recordHeld(slot);
         }
         slot.backedAt = chain.rewinds();
+        if (slot.batch.isCheckpoint()) {
+            stopwatch.onVote(slot.batch.height());
+        }
     }
 
     void prepare(Slot slot, long now) {
@@ -368,6 +374,9 @@ public final class Partition {
         for (int i = 0; i < path.size(); i++) {
             check(path.get(i).hasParent(last), "the certified log is one chain");
             last = path.get(i).hash();
+            if (path.get(i).isCheckpoint()) {
+                stopwatch.onCertified(path.get(i));
+            }
         }
         check(last.equals(leaf.batchHash()), "the certified log ends in its certificate");
         chain.certify(path);
@@ -393,6 +402,7 @@ public final class Partition {
         check(start.snapshot().height() > certifiedHeight(), "the certified head only rises");
         record(new JournalRecord.Skipped(start));
         chain.skipTo(start);
+        stopwatch.onJump();
         hasFinishedSlots = true;
     }
 
@@ -401,6 +411,7 @@ public final class Partition {
         check(point.head().height() > certifiedHeight(), "the certified head only rises");
         record(new JournalRecord.Resumed(point));
         chain.resumeAt(point);
+        stopwatch.onJump();
         hasFinishedSlots = true;
     }
 

@@ -16,6 +16,9 @@ public interface Vetoes {
     /** Whether the batch's publishers are within their rates. The core asks once. */
     boolean isWithinRates(int leader, Batch batch);
 
+    /** Whether a checkpoint lets the records before it age. The core asks once. */
+    boolean statesEnoughTime(Partition partition, Batch checkpoint);
+
     /** Whether to store a batch that a quorum has committed without this replica. */
     boolean mayStore(Batch batch);
 

@@ -22,7 +22,7 @@ import org.tallystick.ledger.proof.LogStart;
 
 /**
  * What a partition's next checkpoint is computed from. It is a function of the batches alone, so every replica expects
- * the same checkpoint, and a leader can only choose its {@link Ageing.Trust}. The replica and the store each keep one.
+ * the same checkpoint, and a leader can only choose its times and to be wary. The replica and the store each keep one.
  */
 public final class LogSummary implements Encodable {
     /** See {@link #prefetch}. */
@@ -50,7 +50,7 @@ public final class LogSummary implements Encodable {
     private static final int LACKS_MARKS = 1;
     private static final int HAS_APPS = 2;
     private static final int HAS_STEPS = 4;
-    private static final int KEEPS_CREDIT = 8;
+    private static final int IS_WATCHED = 8;
 
     private final Accumulator history;
 
@@ -80,8 +80,8 @@ public final class LogSummary implements Encodable {
     private long steppedMillis;
     private long longestStepMillis;
 
-    /** True if the last batch is of level 3 or later. The next gap then goes by that level's {@link Ageing}. */
-    private boolean keepsCredit;
+    /** True if the last checkpoint has stated its watched time. */
+    private boolean isWatched;
 
     // The epochs of the last batch and of the last checkpoint. Their governance heights do not tell, as those may have
     // been lost.
@@ -138,7 +138,7 @@ public final class LogSummary implements Encodable {
         copy.checkpointedUnder = checkpointedUnder;
         copy.steppedMillis = steppedMillis;
         copy.longestStepMillis = longestStepMillis;
-        copy.keepsCredit = keepsCredit;
+        copy.isWatched = isWatched;
         copy.epoch = epoch;
         copy.checkpointedIn = checkpointedIn;
         copy.rows = rows;
@@ -184,6 +184,11 @@ public final class LogSummary implements Encodable {
     /** The time of the last checkpoint, or 0. */
     public long lastCheckpointMillis() {
         return lastCheckpointMillis;
+    }
+
+    /** False if its marks have aged by the dates alone. */
+    public boolean isWatched() {
+        return isWatched;
     }
 
     public RowRemoval lastRemoval() {
@@ -267,7 +272,6 @@ public final class LogSummary implements Encodable {
             longestStepMillis = longestStepUntil(time);
             steppedMillis = time - lastCheckpointMillis;
         }
-        setLevel(batch.level());
         retainedByApps.addSamples(batch, totalBytes, appAndBytes);
         totalBytes += batch.sizeBytes();
         uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
@@ -283,8 +287,9 @@ public final class LogSummary implements Encodable {
         epoch = batch.epoch();
         long time = batch.timeMillis();
         boolean agesInStrides = batch.level() >= FormatLevel.SECOND;
-        trimPoints.pass(agesInStrides ? gapUntil(time, checkpoint.retention()) : Ageing.NONE);
-        setLevel(batch.level());
+        trimPoints.pass(
+                agesInStrides ? gapUntil(time, checkpoint.retention(), checkpoint.watchedMillis()) : Ageing.NONE);
+        isWatched = checkpoint.watchedMillis() != Checkpoint.UNWATCHED;
         if (uncoveredBytes > 0) {
             retained.chargeCheckpoint();
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
@@ -306,18 +311,14 @@ public final class LogSummary implements Encodable {
         checkpointedIn = epoch;
     }
 
-    /** A recovery can lose the vote for a level, and a summary of level 2 has no room for credit. */
-    private void setLevel(int level) {
-        if (keepsCredit && level < FormatLevel.THIRD) {
-            trimPoints.forgetCredit();
+    /** How a next checkpoint with these times ages the marks. */
+    private Ageing gapUntil(long timeMillis, Retention retention, long watchedMillis) {
+        if (retention.equals(Retention.SHORTEST)) {
+            return Ageing.NONE;
         }
-        keepsCredit = level >= FormatLevel.THIRD;
-    }
-
-    /** How a next checkpoint with this time ages the marks. */
-    private Ageing gapUntil(long timeMillis, Retention retention) {
-        return Ageing.over(
-                timeMillis - lastCheckpointMillis, longestStepUntil(timeMillis), awaitedAge(retention), keepsCredit);
+        return watchedMillis == Checkpoint.UNWATCHED
+                ? Ageing.over(timeMillis - lastCheckpointMillis, longestStepUntil(timeMillis), awaitedAge(retention))
+                : Ageing.watched(lastCheckpointMillis, timeMillis, watchedMillis);
     }
 
     private long longestStepUntil(long timeMillis) {
@@ -332,12 +333,12 @@ public final class LogSummary implements Encodable {
     }
 
     /** How many marks that checkpoint trims. */
-    private int trimmedMarks(long timeMillis, Retention retention, Ageing.Trust trust) {
+    private int trimmedMarks(Checkpoint next, long timeMillis, boolean isWary) {
         return expiredMarks(
-                timeMillis - doubtMillis(timeMillis, retention),
-                gapUntil(timeMillis, retention).under(trust),
-                retention,
-                trust == Ageing.Trust.WARY);
+                timeMillis - doubtMillis(timeMillis, next.retention()),
+                gapUntil(timeMillis, next.retention(), next.watchedMillis()),
+                next.retention(),
+                isWary);
     }
 
     private void onMarksChanged() {
@@ -364,12 +365,13 @@ public final class LogSummary implements Encodable {
      * True if by this clock, give or take the slack, a next checkpoint with this time dates no mark early and trims no mark early. Any
      * other error in its time only keeps data longer.
      */
-    public boolean keepsAllThatIsOwed(long timeMillis, long clockMillis, Retention retention, Ageing.Trust trust) {
+    public boolean keepsAllThatIsOwed(Checkpoint next, long timeMillis, long clockMillis, boolean isWary) {
+        Retention retention = next.retention();
         long doubt = doubtMillis(timeMillis, retention);
         long slack = retention.clockSlackMillis();
         return (uncoveredBytes == 0 || timeMillis + doubt >= clockMillis - slack)
-                && trimmedMarks(timeMillis, retention, trust)
-                        <= expiredMarks(clockMillis + slack, Ageing.NONE, retention, trust == Ageing.Trust.WARY);
+                && trimmedMarks(next, timeMillis, isWary)
+                        <= expiredMarks(clockMillis + slack, Ageing.NONE, retention, isWary);
     }
 
     /** A mark that has expired takes those before it along, whatever their times: all their records are older. */
@@ -459,8 +461,9 @@ public final class LogSummary implements Encodable {
     }
 
     public boolean hasExpiredMarkAt(long timeMillis, Retention retention) {
+        long watchedMillis = isWatched ? Retention.UNLIMITED : Checkpoint.UNWATCHED;
         return timeMillis >= firstExpiryMillis(retention)
-                && expiredMarks(timeMillis, gapUntil(timeMillis, retention), retention, false) > 0;
+                && expiredMarks(timeMillis, gapUntil(timeMillis, retention, watchedMillis), retention, false) > 0;
     }
 
     /** From when there is a mark to trim to, if no checkpoint is late. */
@@ -484,18 +487,16 @@ public final class LogSummary implements Encodable {
         return totalBytes;
     }
 
-    /** The checkpoint that follows {@code head} with this time. */
+    /** The checkpoint that follows {@code head} with this time, if it states no watched time. */
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         Snapshot here = snapshotAt(head, sequences);
-        return new Checkpoint(
-                here, startAfter(trimmedMarks(timeMillis, retention, Ageing.Trust.USUAL), here), retention, removal);
+        return withItsTrim(new Checkpoint(here, here, retention, removal), timeMillis, false);
     }
 
-    /** That checkpoint with the trim of so much trust. */
-    public Checkpoint under(Ageing.Trust trust, Checkpoint due, long timeMillis) {
-        Snapshot start = startAfter(trimmedMarks(timeMillis, due.retention(), trust), due.here());
-        return start.equals(due.start()) ? due : new Checkpoint(due.here(), start, due.retention(), due.removal());
+    /** That checkpoint with the trim point that follows from its times. */
+    public Checkpoint withItsTrim(Checkpoint next, long timeMillis, boolean isWary) {
+        return next.trimmingTo(startAfter(trimmedMarks(next, timeMillis, isWary), next.here()));
     }
 
     private Snapshot startAfter(int expired, Snapshot here) {
@@ -534,16 +535,16 @@ public final class LogSummary implements Encodable {
         summary.lastRemoval = RowRemoval.read(in);
         int flags = in.u8();
         MalformedException.require(
-                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | KEEPS_CREDIT), "a log's summary has an unknown flag");
+                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | IS_WATCHED), "a log's summary has an unknown flag");
         summary.lacksMarks = (flags & LACKS_MARKS) != 0;
-        summary.keepsCredit = (flags & KEEPS_CREDIT) != 0;
+        summary.isWatched = (flags & IS_WATCHED) != 0;
         if ((flags & HAS_APPS) != 0) {
             summary.retainedByApps = RetainedBytes.read(in, ByteReader::i64);
         }
         if ((flags & HAS_STEPS) != 0) {
             summary.steppedMillis = in.i64();
             summary.longestStepMillis = in.u64();
-            summary.trimPoints.readSteps(in, summary.keepsCredit);
+            summary.trimPoints.readSteps(in);
         }
         return summary;
     }
@@ -565,13 +566,13 @@ public final class LogSummary implements Encodable {
                 .u8((lacksMarks ? LACKS_MARKS : 0)
                         | (retainedByApps.isEmpty() ? 0 : HAS_APPS)
                         | (hasSteps ? HAS_STEPS : 0)
-                        | (keepsCredit ? KEEPS_CREDIT : 0));
+                        | (isWatched ? IS_WATCHED : 0));
         if (!retainedByApps.isEmpty()) {
             retainedByApps.write(out, out::i64);
         }
         if (hasSteps) {
             out.i64(steppedMillis).i64(longestStepMillis);
-            trimPoints.writeSteps(out, keepsCredit);
+            trimPoints.writeSteps(out);
         }
     }
 

@@ -14,8 +14,7 @@ import org.tallystick.ledger.log.Snapshot;
 final class TrimPoints implements Encodable {
     private static final int MAX_MARKS = 1 << 16;
     private static final int LONGEST_STEP_AT = Long.BYTES + Snapshot.BYTES;
-    private static final int CREDIT_AT = LONGEST_STEP_AT + Long.BYTES;
-    private static final int MARK_BYTES = CREDIT_AT + Long.BYTES;
+    private static final int MARK_BYTES = LONGEST_STEP_AT + Long.BYTES;
     private static final int SPARE_MARKS = 4;
 
     // Where some of a snapshot's fields lie in its byte form.
@@ -23,7 +22,7 @@ final class TrimPoints implements Encodable {
     private static final int NEXT_OFFSET_AT = 12;
     private static final int TOTAL_BYTES_AT = 68;
 
-    /** The trim point's snapshot, and then each mark's time, snapshot, longest step and credit. */
+    /** The trim point's snapshot, and then each mark's time, snapshot and longest step. */
     private byte[] bytes;
 
     private int count;
@@ -86,7 +85,7 @@ final class TrimPoints implements Encodable {
         if (bytes.length < placeOf(count + 1)) {
             bytes = Arrays.copyOf(bytes, placeOf(2 * count + SPARE_MARKS));
         }
-        setAge(count, new Ageing.Age(timeMillis, 0, 0));
+        setAge(count, new Ageing.Age(timeMillis, 0));
         put(snapshot, placeOf(count++) + Long.BYTES);
     }
 
@@ -94,18 +93,13 @@ final class TrimPoints implements Encodable {
         return BigEndian.getLong(bytes, placeOf(mark) + LONGEST_STEP_AT);
     }
 
-    private long creditMillis(int mark) {
-        return BigEndian.getLong(bytes, placeOf(mark) + CREDIT_AT);
-    }
-
     private Ageing.Age age(int mark) {
-        return new Ageing.Age(timeMillis(mark), longestStepMillis(mark), creditMillis(mark));
+        return new Ageing.Age(timeMillis(mark), longestStepMillis(mark));
     }
 
     private void setAge(int mark, Ageing.Age age) {
         BigEndian.putLong(bytes, placeOf(mark), age.markMillis());
         BigEndian.putLong(bytes, placeOf(mark) + LONGEST_STEP_AT, age.longestStepMillis());
-        BigEndian.putLong(bytes, placeOf(mark) + CREDIT_AT, age.creditMillis());
     }
 
     /** The mark's time once it has been put off by what does not count of that gap. */
@@ -119,29 +113,20 @@ final class TrimPoints implements Encodable {
         }
     }
 
-    void forgetCredit() {
-        for (int mark = 0; mark < count; mark++) {
-            BigEndian.putLong(bytes, placeOf(mark) + CREDIT_AT, 0);
-        }
-    }
-
     /** The oldest mark has seen every step that any has. Level 1 knew none. */
     boolean hasSteps() {
         return count > 0 && longestStepMillis(0) > 0;
     }
 
-    void readSteps(ByteReader in, boolean withCredit) {
+    void readSteps(ByteReader in) {
         for (int mark = 0; mark < count; mark++) {
-            setAge(mark, new Ageing.Age(timeMillis(mark), in.u64(), withCredit ? in.u64() : 0));
+            setAge(mark, new Ageing.Age(timeMillis(mark), in.u64()));
         }
     }
 
-    void writeSteps(ByteWriter out, boolean withCredit) {
+    void writeSteps(ByteWriter out) {
         for (int mark = 0; mark < count; mark++) {
             out.i64(longestStepMillis(mark));
-            if (withCredit) {
-                out.i64(creditMillis(mark));
-            }
         }
     }
 

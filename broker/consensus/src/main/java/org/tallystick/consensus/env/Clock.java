@@ -8,6 +8,9 @@ public interface Clock {
     /** Monotonic, in microseconds. */
     long now();
 
+    /** The time of this start's first turn. */
+    long startedAt();
+
     long wallMillis();
 
     /** For how long the wall clock is known not to have leapt ahead. Nothing is known from before this start. */

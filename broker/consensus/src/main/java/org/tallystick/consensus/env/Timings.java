@@ -54,6 +54,9 @@ public final class Timings {
     /** An honest leader that hears the parent group trims within an interval, a late checkpoint's doubt and the clocks' tolerance. */
     public static final long TRIM_MICROS = 180 * SECOND;
 
+    /** A checkpoint that has been due for so long may state no time, and after twice that it does. Any voter's clock allows that. */
+    public static final long UNWATCHED_CHECKPOINT_MICROS = 300 * SECOND;
+
     /** No round trip or sync is believed to be longer. A round of votes lives no longer, so no batch could use more. */
     public static final long LONGEST_DELAY_MICROS = 30 * SECOND;
 

@@ -161,6 +161,8 @@ public final class Heartbeats {
         if (heartbeat.boot() != peer.boot) {
             peer.boot = heartbeat.boot();
             peer.largeSurveyNumber = 0;
+            peer.runningSince = env.now();
+            peer.hasBeenFit = false;
             peer.loseTouch(env.now());
         } else if (heartbeat.number() != peer.heartbeatNumber + 1) {
             peer.isSurveyed = false;

@@ -36,6 +36,12 @@ public final class PartitionTimes {
     /** True if the last leader fell while records still went before a checkpoint that was due. */
     boolean isCheckpointsTurn;
 
+    /** The leaders that have failed while it was due. */
+    int leadersOwingCheckpoint;
+
+    /** How much of its budget {@link WatchedTime} has used. */
+    long unstatedMillis;
+
     /** How long it may be due before it is owed. */
     long checkpointMarginMicros;
 
@@ -96,6 +102,7 @@ public final class PartitionTimes {
                 && env.since(leaderSince) < backOff(CheckpointSchedule.QUIET_MICROS + Timings.LEAST_PERIOD_MICROS);
         leaderSince = env.now();
         leadersLeft++;
+        leadersOwingCheckpoint += checkpointDueSince == Clock.NEVER ? 0 : 1;
         failedLeaders += hadTime ? 1 : 0;
         stretch = 1 + Math.max(0, failedLeaders - env.seat().maxFaulty());
     }
@@ -131,6 +138,7 @@ public final class PartitionTimes {
         for (int i = 0; i < batches.size(); i++) {
             if (batches.get(i).isCheckpoint()) {
                 checkpointDueSince = Clock.NEVER;
+                leadersOwingCheckpoint = 0;
             }
         }
     }

@@ -71,6 +71,11 @@ public final class Peer {
     /** When, by its own word, it started or its wall clock last leapt. */
     long steadySince = Clock.NEVER;
 
+    /** When it was first heard after its last start, and then when it first said that it had caught up. */
+    long runningSince = Clock.NEVER;
+
+    boolean hasBeenFit;
+
     private long steadinessToldAt = Clock.NEVER;
 
     /** Both nodes' queues are in it, so an overloaded peer counts as a distant one. */

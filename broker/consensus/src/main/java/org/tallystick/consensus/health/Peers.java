@@ -116,6 +116,9 @@ public final class Peers {
     void onSaidFit(Peer peer, boolean saysFit) {
         if (!saysFit) {
             peer.wellSince = env.now();
+        } else if (!peer.hasBeenFit) {
+            peer.hasBeenFit = true;
+            peer.runningSince = env.now();
         }
         peer.saysFit = saysFit;
     }

@@ -20,6 +20,7 @@ import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.consensus.health.WatchedTime;
 import org.tallystick.consensus.health.Waves;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.rules.Sequences;
@@ -48,6 +49,7 @@ public final class Proposer {
     private final Requests requests;
     private final Prefetch prefetch;
     private final CheckpointSchedule checkpointSchedule;
+    private final WatchedTime watchedTime;
     private final Pacemaker pacemaker;
     private final DiskState disk;
     private final ArrayDeque<Partition> ready = new ArrayDeque<>();
@@ -73,6 +75,7 @@ public final class Proposer {
             Requests requests,
             Prefetch prefetch,
             CheckpointSchedule checkpointSchedule,
+            WatchedTime watchedTime,
             Pacemaker pacemaker,
             DiskState disk,
             Waves waves,
@@ -85,6 +88,7 @@ public final class Proposer {
         this.requests = requests;
         this.prefetch = prefetch;
         this.checkpointSchedule = checkpointSchedule;
+        this.watchedTime = watchedTime;
         this.pacemaker = pacemaker;
         this.disk = disk;
         this.waves = waves;
@@ -267,7 +271,8 @@ public final class Proposer {
                                 env.wallMillis(),
                                 governanceHeight,
                                 checkpointSchedule.mayTrim(partition, governanceHeight),
-                                checkpointSchedule.leastSteadyMillis())
+                                checkpointSchedule.leastSteadyMillis(),
+                                watchedTime.toState(partition, checkpointMillis))
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(

@@ -51,6 +51,7 @@ class LogSummaryTest {
     private ChainHead head = GENESIS;
     private long now = 1_800_000_000_000L;
     private boolean putsOffTrims;
+    private long leaptMillis;
     private int recordBytes = 1000;
     private int level = FormatLevel.LATEST;
 
@@ -159,8 +160,20 @@ class LogSummaryTest {
 
     /** The first gap is one that a delay could explain. The others are short beside a retention of 30 days, and long beside the least age. */
     @ParameterizedTest
-    @CsvSource({"true, 110", "true, 500", "true, 7200", "false, 110", "false, 7200"})
-    void aLeapOfTheClocksDoesNotShortenTheLeastAge(boolean hasLimitByAge, long leapSeconds) {
+    @CsvSource({
+        "2, true, 110",
+        "2, true, 500",
+        "2, true, 7200",
+        "2, false, 110",
+        "2, false, 7200",
+        "3, true, 110",
+        "3, true, 500",
+        "3, true, 7200",
+        "3, false, 110",
+        "3, false, 7200"
+    })
+    void aLeapOfTheClocksDoesNotShortenTheLeastAge(int atLevel, boolean hasLimitByAge, long leapSeconds) {
+        level = atLevel;
         retention =
                 new Retention(hasLimitByAge ? Retention.DEFAULT.millis() : Retention.UNLIMITED, 2000, 3000 * SECOND);
         passSecond(true);
@@ -169,7 +182,7 @@ class LogSummaryTest {
         IntStream.range(0, 1100).forEach(_ -> passSecond(false));
         IntStream.range(0, 5).forEach(_ -> passSecond(true));
 
-        now += leapSeconds * SECOND;
+        leap(leapSeconds * SECOND);
         for (int second = 0; second < 6000 && summary.start().height() == 0; second++) {
             passSecond(false);
         }
@@ -193,7 +206,7 @@ class LogSummaryTest {
         for (int second = 0; second < 1000 && !isTrimmedWarily; second++) {
             passSecond(true);
             var due = summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE);
-            isTrimmedWarily = summary.under(Ageing.Trust.WARY, due, now).start().height() > 0;
+            isTrimmedWarily = summary.withItsTrim(due, now, true).start().height() > 0;
             heldSeconds += due.start().height() > 0 && !isTrimmedWarily ? 1 : 0;
         }
 
@@ -401,7 +414,6 @@ class LogSummaryTest {
     }
 
     @Test
-    @KnownBug("KB-9")
     void manySmallLeapsDoNotAddUp() {
         retention = new Retention(3600 * SECOND, Retention.UNLIMITED);
 
@@ -414,7 +426,7 @@ class LogSummaryTest {
         long loggedAt = now;
         for (int leap = 0; leap <= leaps; leap++) {
             IntStream.range(0, 66).forEach(second -> passSecond(isBusy || second == 0));
-            now += leap < leaps ? leapSeconds * SECOND : 0;
+            leap(leap < leaps ? leapSeconds * SECOND : 0);
         }
         retention = afterwards;
         for (int second = 0; second < 10_000 && summary.start().height() == 0; second++) {
@@ -458,8 +470,17 @@ class LogSummaryTest {
         }
     }
 
+    private void leap(long millis) {
+        now += millis;
+        leaptMillis += millis;
+    }
+
     private void addCheckpoint() {
         var due = summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE);
+        if (level >= FormatLevel.THIRD) {
+            due = summary.withItsTrim(due.watchedFor(now - summary.lastCheckpointMillis() - leaptMillis), now, false);
+        }
+        leaptMillis = 0;
         add(Batch.checkpointAfter(head, 0, 0, now, 1, putsOffTrims ? due.keepingRecordsAfter(summary.start()) : due));
     }
 

@@ -108,6 +108,11 @@ class WavesInStepTest implements Clock {
     }
 
     @Override
+    public long startedAt() {
+        return 0;
+    }
+
+    @Override
     public long steadyMillis() {
         return now / 1000;
     }

@@ -18,6 +18,8 @@ import org.tallystick.ledger.roster.LeaderSchedule;
  * @param retention the topic's, at the batch's governance height. A replica can thus take the batch before it has that height.
  * @param placementsRoot of the tree of all {@code placements} at the batch's governance height. Only the governance log's checkpoints state any
  * @param recovery the number of group 0's last recovery, or 0. Only the governance log's checkpoints state it
+ * @param watchedMillis how much of the time since the last checkpoint counts towards the retention, by the voters' monotonic clocks.
+ *     The first that states it takes time back. It is {@link #UNWATCHED} below level 3, and in the governance log
  */
 public record Checkpoint(
         Snapshot here,
@@ -26,15 +28,24 @@ public record Checkpoint(
         int placements,
         Digest placementsRoot,
         int recovery,
-        RowRemoval removal)
+        RowRemoval removal,
+        long watchedMillis)
         implements Encodable {
+    public static final long UNWATCHED = Long.MIN_VALUE;
+
+    /** Set beside the recovery if the watched time follows. Level 2 refuses such a number. */
+    private static final int IS_WATCHED = 1 << 30;
+
     public Checkpoint {
         require(recovery >= 0 && recovery <= LeaderSchedule.MAX_RECOVERY, "a checkpoint's recovery is out of range");
+        require(
+                watchedMillis == UNWATCHED || Math.abs(watchedMillis) <= Retention.UNLIMITED,
+                "a checkpoint's watched time is out of range");
     }
 
     /** One that states no placements and no recovery. */
     public Checkpoint(Snapshot here, Snapshot start, Retention retention, RowRemoval removal) {
-        this(here, start, retention, 0, Accumulator.EMPTY_ROOT, 0, removal);
+        this(here, start, retention, 0, Accumulator.EMPTY_ROOT, 0, removal, UNWATCHED);
     }
 
     /** One that also removes no row. */
@@ -44,19 +55,27 @@ public record Checkpoint(
 
     /** The same, stating a tree of placements. */
     public Checkpoint stating(int count, Digest root) {
-        return new Checkpoint(here, start, retention, count, root, recovery, removal);
+        return new Checkpoint(here, start, retention, count, root, recovery, removal, watchedMillis);
     }
 
     /** The same, stating that recovery. */
     public Checkpoint afterRecovery(int number) {
-        return new Checkpoint(here, start, retention, placements, placementsRoot, number, removal);
+        return new Checkpoint(here, start, retention, placements, placementsRoot, number, removal, watchedMillis);
+    }
+
+    /** The same, stating that watched time. */
+    public Checkpoint watchedFor(long millis) {
+        return new Checkpoint(here, start, retention, placements, placementsRoot, recovery, removal, millis);
+    }
+
+    /** The same, with that trim point. */
+    public Checkpoint trimmingTo(Snapshot point) {
+        return new Checkpoint(here, point, retention, placements, placementsRoot, recovery, removal, watchedMillis);
     }
 
     /** The same, but dropping no record that follows that trim point. */
     public Checkpoint keepingRecordsAfter(Snapshot former) {
-        return start.head().nextOffset() <= former.head().nextOffset()
-                ? this
-                : new Checkpoint(here, former, retention, placements, placementsRoot, recovery, removal);
+        return start.head().nextOffset() <= former.head().nextOffset() ? this : trimmingTo(former);
     }
 
     /** Stands in the batch's header where the root of its slices would. */
@@ -65,14 +84,18 @@ public record Checkpoint(
     }
 
     public static Checkpoint read(ByteReader in) {
+        Snapshot here = Snapshot.read(in);
+        Snapshot start = Snapshot.read(in);
+        Retention retention = Retention.read(in);
+        int placements = in.u32();
+        Digest placementsRoot = Digest.read(in);
+        int recovery = in.u32();
+        RowRemoval removal = RowRemoval.read(in);
+        boolean isWatched = (recovery & IS_WATCHED) != 0;
+        long watchedMillis = isWatched ? in.i64() : UNWATCHED;
+        require(isWatched == (watchedMillis != UNWATCHED), "a checkpoint's watched time is out of range");
         return new Checkpoint(
-                Snapshot.read(in),
-                Snapshot.read(in),
-                Retention.read(in),
-                in.u32(),
-                Digest.read(in),
-                in.u32(),
-                RowRemoval.read(in));
+                here, start, retention, placements, placementsRoot, recovery & ~IS_WATCHED, removal, watchedMillis);
     }
 
     @Override
@@ -82,7 +105,10 @@ public record Checkpoint(
                 .put(retention)
                 .u32(placements)
                 .put(placementsRoot)
-                .u32(recovery)
+                .u32(watchedMillis == UNWATCHED ? recovery : recovery | IS_WATCHED)
                 .put(removal);
+        if (watchedMillis != UNWATCHED) {
+            out.i64(watchedMillis);
+        }
     }
 }

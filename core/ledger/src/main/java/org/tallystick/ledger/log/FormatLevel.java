@@ -11,7 +11,7 @@ public final class FormatLevel {
     /** It needs no vote: a node that does not know it cannot connect to one that does. */
     public static final int SECOND = 2;
 
-    /** It has the layouts of the second, and mends some of its rules. The members vote it in. */
+    /** It mends some rules of the second. The members vote it in. */
     public static final int THIRD = 3;
 
     /** The highest that this release knows, at which a new exchange begins. */

@@ -57,18 +57,22 @@ final class RetentionLies extends LieFamily {
         long time = batch.header().timeMillis();
         Snapshot here = real.here();
         if (!real.start().equals(here) && liar.tells(Lie.EARLY_TRIM)) {
-            return Forger.checkpoint(batch, time, new Checkpoint(here, here, real.retention(), real.removal()));
+            return Forger.checkpoint(batch, time, real.trimmingTo(here));
         }
         if (liar.tells(Lie.CHECKPOINT_FROM_THE_FUTURE)) {
             return Forger.checkpoint(
                     batch,
                     time + Forger.YEAR_MILLIS,
-                    new Checkpoint(here, trimAfterAYear(batch, real), real.retention(), removalAfterAYear(batch)));
+                    new Checkpoint(here, trimAfterAYear(batch, real), real.retention(), removalAfterAYear(batch))
+                            .watchedFor(real.watchedMillis()));
         }
         if (liar.tells(Lie.CHECKPOINT_FORGETS_PUBLISHERS)) {
             var blank = new Snapshot(here.head(), here.totalBytes(), here.historyRoot(), 0, Accumulator.EMPTY_ROOT);
             return Forger.checkpoint(
-                    batch, time, new Checkpoint(blank, real.start(), real.retention(), real.removal()));
+                    batch,
+                    time,
+                    new Checkpoint(blank, real.start(), real.retention(), real.removal())
+                            .watchedFor(real.watchedMillis()));
         }
         if (here.publishers() > 0 && liar.tells(Lie.CHECKPOINT_REMOVES_OTHER_ROWS)) {
             var rows = (BitSet) real.removal().rows().clone();
@@ -77,7 +81,11 @@ final class RetentionLies extends LieFamily {
                     batch,
                     time,
                     new Checkpoint(
-                            here, real.start(), real.retention(), real.removal().with(rows)));
+                                    here,
+                                    real.start(),
+                                    real.retention(),
+                                    real.removal().with(rows))
+                            .watchedFor(real.watchedMillis()));
         }
         return batch;
     }
@@ -91,8 +99,11 @@ final class RetentionLies extends LieFamily {
                 .next(batch.header().timeMillis() + Forger.YEAR_MILLIS);
     }
 
-    /** What an honest replica would trim if the date were true: all that the last checkpoint of new records covered. */
+    /** What an honest replica would trim if the date were true. Below level 3 that is all that the last checkpoint of new records covered. */
     private Snapshot trimAfterAYear(Batch batch, Checkpoint real) {
+        if (real.watchedMillis() != Checkpoint.UNWATCHED) {
+            return real.start();
+        }
         List<Batch> log = known.log(batch.partition());
         for (int i = log.size() - 1; i > 0; i--) {
             Checkpoint mark = log.get(i).checkpoint();
