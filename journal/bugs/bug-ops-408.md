@@ -10,6 +10,6 @@
 
 **Cost and limits.** With cold history, one needless range may be fetched.
 
-**Test.** `ColdFolderTest.norDoesATrimMakeItForgetTheRestOfAHole`.
+**Test.** `ColdFolderTest.norDoesATrimMakeItForgetTheRestOfAHole` and `norDoesOneThatOvertakesARepair`.
 
-**What remains.** On real processes a node was still ready with two holes. By reading, a trim that overtakes a repair or the survey drops the hole too. Keep the store until `tally audit` passes.
+**What failed.** That alone still left two holes on real processes. A trim that overtook a repair or the survey also dropped the hole. Both now go on from the trim point.

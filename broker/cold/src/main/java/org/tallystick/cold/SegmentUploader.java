@@ -83,7 +83,7 @@ final class SegmentUploader {
                 dueSinceMillis = now.millis();
             }
             if (isAtTheEnd) {
-                uploadNext(size, now, taken != null);
+                uploadNext(size, now, taken);
             } else {
                 passWhatIsThere(size, now);
             }
@@ -139,7 +139,7 @@ final class SegmentUploader {
         return uploadedEpoch < size.epoch();
     }
 
-    private void uploadNext(LogSize size, ColdMoment now, boolean hasResumePoint) throws IOException {
+    private void uploadNext(LogSize size, ColdMoment now, @Nullable ResumePoint taken) throws IOException {
         long first = local.nextOnDisk(partition, uploadedHeight);
         if (first > size.height()) {
             goOnAfter(size.height());
@@ -153,7 +153,7 @@ final class SegmentUploader {
         SegmentDraft draft = cut.draft();
         if (draft != null
                 && waiting == null
-                && !hasResumePoint
+                && taken == null
                 && !hasNewKeys(size)
                 && cut.lastHeight() >= size.height()
                 && draft.weightBytes() < parts.settings().segmentBytes()) {
@@ -165,7 +165,8 @@ final class SegmentUploader {
             totalBytesUploaded = OptionalLong.of(size.totalBytes());
             uploadedEpoch = size.epoch();
         }
-        if (!hasResumePoint) {
+        // A point lies just before its checkpoint.
+        if (taken == null || cut.lastHeight() > taken.head().height() + 1) {
             askForResumePoint();
         }
     }

@@ -513,19 +513,58 @@ class ColdFolderTest extends ColdHistoryContract {
 
     @Test
     void norDoesATrimMakeItForgetTheRestOfAHole() throws IOException {
-        grow(5, Retention.DEFAULT);
-        goCold();
-        node.close();
-        node = new ColdNode(folder.resolve("data"), log, null, ColdNode.SEAL);
+        giveUpColdHistoryOf(5);
         node.store.findHoles(1000);
 
-        log.checkpoint(new Retention(Retention.UNLIMITED, 1_500_000));
-        node.store.appendAndSync(log.flushes.getLast());
+        trimMostOfIt();
 
-        assertThat(node.store.startHeight(PARTITION)).isPositive();
         assertThat(node.store.damage()).isNotEmpty();
         node.repair();
         assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    /** A repair ends by listing the next height, and a trim may have passed that meanwhile. */
+    @Test
+    void norDoesOneThatOvertakesARepair() throws IOException {
+        giveUpColdHistoryOf(5);
+        trimMostOfIt();
+
+        node.store.listIfDamaged(PARTITION, 1);
+
+        assertThat(node.store.damage()).isNotEmpty();
+        node.repair();
+        assertThatAllIsAnsweredAsByThePeer();
+    }
+
+    private void giveUpColdHistoryOf(int stretches) throws IOException {
+        grow(stretches, Retention.DEFAULT);
+        goCold();
+        node.close();
+        node = new ColdNode(folder.resolve("data"), log, null, ColdNode.SEAL);
+    }
+
+    private void trimMostOfIt() {
+        log.checkpoint(new Retention(Retention.UNLIMITED, 1_500_000));
+        node.store.appendAndSync(log.flushes.getLast());
+        assertThat(node.store.startHeight(PARTITION)).isPositive();
+    }
+
+    @Test
+    void aSegmentThatGoesBeyondTheResumePointInHandGetsAnother() {
+        log.publish(450, 1000);
+        node.follow();
+        node.pass(1000);
+        log.checkpoint(Retention.DEFAULT);
+        log.publish(10, 1000);
+        node.follow();
+        node.pass(1000);
+
+        log.checkpoint(Retention.DEFAULT);
+        node.follow();
+        node.pass(UPLOAD_MILLIS);
+
+        assertThat(Objects.requireNonNull(node.resumePoint()).head().nextOffset())
+                .isEqualTo(460);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.consensus.core.Checkpoints;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
 import org.tallystick.consensus.catchup.ResumePoints;
 import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
+import org.tallystick.consensus.core.Checkpoints;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;

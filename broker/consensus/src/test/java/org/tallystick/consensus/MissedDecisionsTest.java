@@ -1,7 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.log.FormatLevel;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -22,6 +21,7 @@ import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 
@@ -100,7 +100,8 @@ class MissedDecisionsTest {
         comeBack(true);
         exchange.hearsParent = _ -> true;
 
-        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed)).isTrue();
+        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+                .isTrue();
     }
 
     @Test

@@ -1,7 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.log.FormatLevel;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -11,6 +9,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -28,6 +27,7 @@ import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Phase;
@@ -81,7 +81,8 @@ class UncertifiedDecisionTest {
         cutThePower();
         node(governanceLeader()).isUp = false;
 
-        assertThat(exchange.happensWithin(30 * SECOND + uncountedMicros, this::isTrimmedAnywhere)).isEqualTo(!isLengthened);
+        assertThat(exchange.happensWithin(30 * SECOND + uncountedMicros, this::isTrimmedAnywhere))
+                .isEqualTo(!isLengthened);
     }
 
     @Test
@@ -90,7 +91,8 @@ class UncertifiedDecisionTest {
 
         cutThePower();
 
-        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed)).isTrue();
+        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+                .isTrue();
     }
 
     /** The leader of the governance log stays down, so the topic is ready first. */

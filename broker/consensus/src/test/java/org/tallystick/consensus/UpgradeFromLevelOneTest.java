@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Catalog;
@@ -23,12 +22,8 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.proof.SignedVote;
 
 /** Group 0 starts from disks that hold batches of level 1, and later meets a level that it does not know. */
 class UpgradeFromLevelOneTest {

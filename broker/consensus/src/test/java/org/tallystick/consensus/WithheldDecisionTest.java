@@ -1,7 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.log.FormatLevel;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -25,6 +24,7 @@ import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 
@@ -107,7 +107,8 @@ class WithheldDecisionTest {
 
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis += 100_000);
 
-        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed)).isEqualTo(!isLengthened);
+        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+                .isEqualTo(!isLengthened);
     }
 
     private void lengthen() {

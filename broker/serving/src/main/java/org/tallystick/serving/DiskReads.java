@@ -1,6 +1,8 @@
 package org.tallystick.serving;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,7 +38,7 @@ final class DiskReads {
     private final Consumer<Runnable> readers;
     private final int maxRunning;
     private final IntConsumer gauge;
-    private final ArrayDeque<Queue> turns = new ArrayDeque<>();
+    private final SequencedSet<Queue> turns = new LinkedHashSet<>();
     private int running;
     private int unfinished;
 
@@ -60,7 +62,6 @@ final class DiskReads {
         private final ArrayDeque<Read> waiting = new ArrayDeque<>(1);
         private int ownRunning;
         private int ownUnfinished;
-        private boolean hasTurn;
         private boolean isClosed;
 
         private Queue(Session session, @Nullable Queue cold) {
@@ -125,6 +126,8 @@ final class DiskReads {
             isClosed = true;
             count(-waiting.size());
             waiting.clear();
+            // No turn comes while an object store hangs.
+            turns.remove(this);
         }
 
         private void enqueue(Read read) {
@@ -143,8 +146,7 @@ final class DiskReads {
         }
 
         private void askForTurn() {
-            if (!hasTurn && mayStart()) {
-                hasTurn = true;
+            if (mayStart()) {
                 turns.add(this);
             }
         }
@@ -164,8 +166,7 @@ final class DiskReads {
 
     private void startReads() {
         while (running < maxRunning && !turns.isEmpty()) {
-            Queue queue = turns.remove();
-            queue.hasTurn = false;
+            Queue queue = turns.removeFirst();
             if (queue.mayStart()) {
                 Read read = queue.waiting.remove();
                 running++;

@@ -95,6 +95,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     @Test
     void expiredBackupsThatAreTheFloorNeedNoSupply() {
         publishAndCool(RETAINED_MESSAGES + 10);
+        exchange.runUntil(() -> all.stream().allMatch(this::hasUploadedItsHead));
         int expired = firstUnexpired();
 
         recover(all.subList(0, 3), all, RecoveryAttempt::supplyNothing);
@@ -220,9 +221,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         exchange.runFor(3 * CHECKPOINT_MICROS);
         rotateKeysOf(NORTH_PORT, SOUTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK);
         exchange.runFor(SECOND);
-        assertThat(all)
-                .allMatch(machine -> Objects.requireNonNull(machine.storage().bucket()).segments().stream()
-                        .anyMatch(name -> name.partition() == partition && name.holds(machine.height(partition))));
+        assertThat(all).allMatch(this::hasUploadedItsHead);
         List<String> unexpired = List.copyOf(sent.subList(firstUnexpired(), sent.size()));
 
         recoverFromBackups(restored);
@@ -274,6 +273,11 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(bucket.segments())
                 .noneMatch(name -> name.partition() == lost.partitionId(0))
                 .anyMatch(name -> name.partition() == partition);
+    }
+
+    private boolean hasUploadedItsHead(SimulatedMachine machine) {
+        return Objects.requireNonNull(machine.storage().bucket()).segments().stream()
+                .anyMatch(name -> name.partition() == partition && name.holds(machine.height(partition)));
     }
 
     private void loseAllButTrimPoints(SimulatedMachine machine) {

@@ -1,7 +1,7 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.consensus.durable.Ageing;
 import java.util.Objects;
+import org.tallystick.consensus.durable.Ageing;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;

@@ -136,12 +136,12 @@ public final class HistoryRepair {
         }
     }
 
-    /** What is not goes on the list of damage. */
+    /** What is not goes on the list of damage. If all of it is trimmed, the hole may go on, so the first height that is kept counts. */
     public boolean isReadable(int partition, long from, long to) {
         LogBounds bounds = storeState.bounds(partition);
         long first = Math.max(from, bounds.start().height() + 1);
         try {
-            for (long height = first; height <= to && bounds.holds(height); ) {
+            for (long height = first; height <= Math.max(to, first) && bounds.holds(height); ) {
                 height = blocks.use(
                         partition,
                         height,

@@ -91,7 +91,9 @@ public final class HoleSurvey {
     private long endOfBlockOrHole(int partition, long height, boolean followsABlock) {
         try {
             return blocks.use(partition, height, Block::lastHeight, followsABlock);
-        } catch (BlockLocator.TrimmedException | DamagedHistoryException listed) {
+        } catch (BlockLocator.TrimmedException overtaken) {
+            return height;
+        } catch (DamagedHistoryException listed) {
             return blocks.nextOnDisk(partition, height) - 1;
         }
     }

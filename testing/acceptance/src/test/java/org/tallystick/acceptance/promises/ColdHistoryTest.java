@@ -234,7 +234,6 @@ class ColdHistoryTest {
         }
     }
 
-    /** The node may be renaming files meanwhile, which {@link Files#walk} does not bear. */
     private static long messagesBefore(Path resumePoint) {
         try {
             return ChainHead.read(new ByteReader(Files.readAllBytes(resumePoint)))
@@ -244,6 +243,7 @@ class ColdHistoryTest {
         }
     }
 
+    /** The node may be renaming files meanwhile, which {@link Files#walk} does not bear. */
     private static List<Path> filesIn(Path path) {
         String[] names = path.toFile().list();
         return names == null
