@@ -54,5 +54,5 @@ Kafka's column was measured twice, with the same result. With the guide's remedy
 ```sh
 export NODE_PATH=$(tools/setup/npm-package kafkajs@2.2.4)
 cd testing/acceptance/src/test/resources/kafka/faults
-node cases.js PORT; node cases.js PORT remedy; node growth.js PORT; node commit.js PORT KAFKAS_CLASSPATH
+node cases.js PORT; node cases.js PORT remedy; node growth.js PORT; node commit.js PORT java KAFKAS_CLASSPATH
 ```

@@ -83,6 +83,19 @@ class KafkajsThroughFaultsTest {
                 .anyMatch(line -> line.endsWith("timestamps sent 0,7, logged 0,7"));
     }
 
+    @Test
+    void theRemedyAlsoHoldsWhenTheTopicGrowsBetweenTwoTries() {
+        assertThat(play("growth.js", "remedy")).filteredOn(line -> line.startsWith("remedy true")).hasSize(2).allMatch(line -> line.contains(FLAWLESS));
+    }
+
+    @Test
+    void aCommitOfAGroupsMemberThatArrivesLateUndoesNoLaterOne() {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+        assertThat(play("commit.js", java, System.getProperty("java.class.path")))
+                .contains("subscribed: 20 was confirmed, and the group is at 20");
+    }
+
     private List<String> play(String script, String kindOfApp) {
         return play(script, kindOfApp, ".");
     }
