@@ -6,4 +6,4 @@
 
 **Fix.** That process must exit 0, or the run has the violation `READ_BACK_FAILED`. This has not been tried with a reader that dies.
 
-**Still open.** No test runs `growth.js` and `commit.js`. They are the experiments behind [NEW-KAFKA-80 and kafkajs's growth](../kafkajs-without-guesses.md).
+**The two scripts.** `KafkajsThroughFaultsTest` now runs `growth.js` and `commit.js`, which no test ran. They are the experiments behind [NEW-KAFKA-80 and kafkajs's growth](../kafkajs-without-guesses.md).

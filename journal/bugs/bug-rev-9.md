@@ -4,7 +4,7 @@
 
 | Test | What it no longer checked | What it checks now |
 |---|---|---|
-| The story `bulk` | The order of a Java producer without idempotence, with many requests under way, through stalls of 9 and 12 s. | It has those stalls again. |
+| The story `bulk` | The order of a Java producer without idempotence, with many requests under way, through stalls of 9 and 12 s. | It has those stalls again, and a timeout that outlasts their sum. |
 | `UnknownLevelTest` | Any node but the first that stops. | Nodes stop until no quorum is left. Each either stops with its code and its reason, or is still at the level that it knows. The last two may never see the certificate, so the first version was wrong to expect all to stop. |
 | The story `rekey` | A wrong refusal of a group, since it confirmed the offsets after every one. | Routine changes of keys use `--replaced`, and each leak excuses one refusal. |
 | The story `backlog` | How many Kafka records fail after a recovery. | None may fail. |
@@ -18,4 +18,4 @@
 
 **Cost.** If that producer uses several groups of nodes and one is down, the answers about the others wait behind that batch, for up to `request.timeout.ms`.
 
-**What no broker can do.** After a timeout or a broken connection the client itself reverses what was under way. Those batches carry no numbers, and nothing in them says which came first.
+**What no broker can do.** With the fix and the first version of the story, one producer of three was still reordered and doubled. Its requests had waited through all four stalls, and so beyond the timeout of 30 s that the story meant to stay under. After a timeout or a broken connection the client itself reverses what was under way. Those batches carry no numbers, and nothing in them says which came first.

@@ -54,6 +54,11 @@ class CrashTest {
         crashAgainAndAgain(seed, JournalScript.withBundles(seed, 80));
     }
 
+    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+    void aPartitionIsTakenUpAtAResumePointWhollyOrNotAtAll(@ForAll long seed) {
+        crashAgainAndAgain(seed, JournalScript.withResumePoints(seed, 50));
+    }
+
     @Property(tries = 200, shrinking = ShrinkingMode.OFF)
     void whatIsWrittenAheadCountsOnlyOnceItIsAppended(@ForAll long seed) {
         crashAgainAndAgain(seed, JournalScript.withBundles(seed, 80), true);

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
@@ -36,6 +37,7 @@ final class JournalScript {
     private final List<Proposed> proposals = new ArrayList<>();
     private final List<List<SignedVote>> envelopes = new ArrayList<>();
     private boolean hasBundles;
+    private boolean resumes;
     private int idleRows;
     private long clockMillis;
 
@@ -70,13 +72,22 @@ final class JournalScript {
         return of(journalScript, appends);
     }
 
+    /** Every seventh append takes a partition up at a resume point. */
+    static List<List<JournalRecord>> withResumePoints(long seed, int appends) {
+        var journalScript = new JournalScript(seed, seed % 2 == 0);
+        journalScript.resumes = true;
+        return of(journalScript, appends);
+    }
+
     private static List<List<JournalRecord>> of(JournalScript journalScript, int appends) {
         return IntStream.rangeClosed(1, appends).mapToObj(journalScript::append).toList();
     }
 
     private List<JournalRecord> append(int number) {
         var records = new ArrayList<JournalRecord>(
-                number == 1 ? new BatchSource().createTopics() : random.nextInt(25) == 0 ? jump() : List.of());
+                number == 1
+                        ? new BatchSource().createTopics()
+                        : resumes && number % 7 == 0 ? resume() : random.nextInt(25) == 0 ? jump() : List.of());
         records.forEach(modelStore::apply);
         for (int i = random.nextInt(10); i > 0; i--) {
             clockMillis += random.nextInt(200);
@@ -168,6 +179,25 @@ final class JournalScript {
         records.add(new JournalRecord.Adopted(certificate(rest.getFirst())));
         records.add(new JournalRecord.Adopted(newest.certificate()));
         return records;
+    }
+
+    /** Lets the other members run ahead, and goes on from just before their next checkpoint. */
+    private List<JournalRecord> resume() {
+        ModelLog peers =
+                modelStore.partition(1 + random.nextInt(PARTITIONS - 1)).log.plus(List.of());
+        for (int i = random.nextInt(4); i >= 0; i--) {
+            clockMillis += 300;
+            peers.batches.add(next(peers));
+        }
+        long height = peers.height();
+        var rows = peers.entriesAt(height);
+        var point =
+                new ResumePoint(peers.head(), peers.summaryAt(height), rows, Collections.nCopies(rows.size(), height));
+        Batch checkpoint = peers.checkpointAt(clockMillis);
+        return List.of(
+                new JournalRecord.Resumed(point),
+                new JournalRecord.Held(checkpoint),
+                new JournalRecord.Adopted(certificate(checkpoint)));
     }
 
     private QuorumProof certificate(Batch batch) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -42,6 +43,9 @@ final class ModelLog {
     final Map<Long, QuorumProof> certificates = new HashMap<>();
     private @Nullable LogStart base;
 
+    /** If it is set, the batches follow it, and those before lie in a cold store that the model lacks. */
+    private @Nullable ResumePoint resumed;
+
     ModelLog(int partition) {
         this.partition = partition;
         this.retention = SampleRecords.retentionOf(partition);
@@ -51,6 +55,7 @@ final class ModelLog {
     ModelLog plus(List<Batch> more) {
         var longer = new ModelLog(partition);
         longer.base = base;
+        longer.resumed = resumed;
         longer.batches.addAll(batches);
         longer.batches.addAll(more);
         return longer;
@@ -58,10 +63,20 @@ final class ModelLog {
 
     void skipTo(LogStart start) {
         base = start;
+        resumed = null;
+        batches.clear();
+    }
+
+    void resumeAt(ResumePoint point) {
+        base = null;
+        resumed = point;
         batches.clear();
     }
 
     ChainHead head() {
+        if (batches.isEmpty() && resumed != null) {
+            return resumed.head();
+        }
         return !batches.isEmpty()
                 ? batches.getLast().head()
                 : base != null ? base.snapshot().head() : ChainHead.genesis(SampleRecords.ROSTER.exchange(), partition);
@@ -74,7 +89,9 @@ final class ModelLog {
     LogSummary summaryAt(long height) {
         LogSummary summary = base != null
                 ? LogSummary.at(base)
-                : LogSummary.empty(ChainHead.genesis(SampleRecords.ROSTER.exchange(), partition));
+                : resumed != null
+                        ? resumed.summary().copy()
+                        : LogSummary.empty(ChainHead.genesis(SampleRecords.ROSTER.exchange(), partition));
         upTo(height).forEach(summary::add);
         return summary;
     }
@@ -82,11 +99,8 @@ final class ModelLog {
     /** In the order of the keys' bytes. */
     Map<RowKey, SequenceState> sequencesAt(long height) {
         var states = new TreeMap<RowKey, SequenceState>(Comparator.comparing(RowKey::encode, Arrays::compareUnsigned));
-        if (base != null) {
-            base.sequences()
-                    .forEach(
-                            entry -> states.put(entry.key(), new SequenceState(entry.session(), entry.nextSequence())));
-        }
+        List<SequenceEntry> first = base != null ? base.sequences() : resumed != null ? resumed.sequences() : List.of();
+        first.forEach(entry -> states.put(entry.key(), new SequenceState(entry.session(), entry.nextSequence())));
         for (Batch batch : upTo(height)) {
             batch.slices()
                     .forEach(slice -> states.put(slice.header().publisher().rowKey(), SequenceState.after(slice)));
@@ -131,6 +145,10 @@ final class ModelLog {
         assertThat(history.height(partition)).isEqualTo(height());
         assertThat(history.startHeight(partition)).isEqualTo(start.height());
         assertThat(history.read(partition, height(), 1)).isEmpty();
+        if (resumed != null) {
+            kept.forEach(batch -> assertRange(history, batch, kept, random.nextInt(6000)));
+            return;
+        }
         assertThat(history.read(partition, start.height() - 1, 1)).isEmpty();
         assertThat(history.heightOfOffset(partition, start.head().nextOffset() - 1))
                 .isEmpty();

@@ -98,7 +98,10 @@ final class ModelStore {
             case JournalRecord.Proven(Quorum quorum, BitSet indexes) ->
                 indexes.stream().forEach(i -> prove(quorum.proofOf(i)));
             case JournalRecord.Adopted(QuorumProof proof) -> prove(proof);
-            case JournalRecord.Resumed _ -> throw new AssertionError("It has no cold history");
+            case JournalRecord.Resumed(var point) -> {
+                partition(point.partition()).log.resumeAt(point);
+                partition(point.partition()).keepDescendantsOfHead();
+            }
             case JournalRecord.Skipped(LogStart start) -> {
                 partition(start.trim().partition()).log.skipTo(start);
                 partition(start.trim().partition()).keepDescendantsOfHead();

@@ -36,7 +36,7 @@ public final class FreePorts {
      * A node's TCP port looks free while the node is down. So this process holds the UDP port of the same number for as long
      * as it lives, which keeps exchanges that run side by side off each other's ports.
      */
-    private static boolean claim(int port) {
+    public static synchronized boolean claim(int port) {
         try {
             CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
             return true;

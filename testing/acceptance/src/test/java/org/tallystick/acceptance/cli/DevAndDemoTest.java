@@ -11,10 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.FreePorts;
 
 /** The commands that start nodes. */
 class DevAndDemoTest {
@@ -35,6 +39,7 @@ class DevAndDemoTest {
             assertThat(dev.stop().succeeded().out()).startsWith("ready");
             assertThat(nodes).hasSize(4).noneMatch(ProcessHandle::isAlive);
         }
+        keepOtherTestsOffThePorts(ExchangeFolder.open(folder.resolve("exchange")));
         start("status --timeout 2").finish().failedSaying("no answer", "0 of 4");
         start("publish cargo --timeout 1").type("nobody there\n").finish().failedSaying("tally: ");
 
@@ -62,6 +67,15 @@ class DevAndDemoTest {
                 reader.awaitOutput("back again");
             }
             dev.stop().succeeded();
+        }
+    }
+
+    /** The claims of the process that chose them have ended with it. */
+    private static void keepOtherTestsOffThePorts(ExchangeFolder exchange) {
+        for (int member = 0; member < exchange.size(); member++) {
+            NodeConfig config = NodeConfig.read(exchange.configFile(member));
+            List.of(config.peerListen(), config.clientListen(), Objects.requireNonNull(config.httpListen()))
+                    .forEach(address -> FreePorts.claim(address.port()));
         }
     }
 

@@ -85,7 +85,10 @@ class KafkajsThroughFaultsTest {
 
     @Test
     void theRemedyAlsoHoldsWhenTheTopicGrowsBetweenTwoTries() {
-        assertThat(play("growth.js", "remedy")).filteredOn(line -> line.startsWith("remedy true")).hasSize(2).allMatch(line -> line.contains(FLAWLESS));
+        assertThat(play("growth.js", "remedy"))
+                .filteredOn(line -> line.startsWith("remedy true"))
+                .hasSize(2)
+                .allMatch(line -> line.contains(FLAWLESS));
     }
 
     @Test
