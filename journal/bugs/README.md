@@ -529,6 +529,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [a-sender-could-spoil-its-receipt](a-sender-could-spoil-its-receipt.md) | A sender could make the receipt of its own message read as a forgery |
 | [bug-core-202](bug-core-202.md) | CORE-202: one app froze every node with forged recovery records |
 | [bug-new-core-90](bug-new-core-90.md) | NEW-CORE-90: one made-up recovery kept a wiped node from rejoining for good |
+| [bug-new-core-91](bug-new-core-91.md) | NEW-CORE-91: a false height outlasted its liar, and held a partition up |
 | [bug-kb-12](bug-kb-12.md) | KB-12: a node that knew it was on a lost branch went on serving it |
 | [bug-core-205](bug-core-205.md) | CORE-205: one app's status queries made other members' reads fail |
 | [bug-core-207](bug-core-207.md) | CORE-207: a limit on retention below 30 days ended saved positions |

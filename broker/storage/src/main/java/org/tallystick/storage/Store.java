@@ -303,6 +303,11 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     @Override
+    public Optional<CertifiedRange> salvage(int partition, long afterHeight) {
+        return rangeReader.salvage(partition, afterHeight);
+    }
+
+    @Override
     public Optional<CertifiedBatch> readBatch(int partition, long height) {
         return rangeReader.readBatch(partition, height);
     }

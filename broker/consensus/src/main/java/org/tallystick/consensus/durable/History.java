@@ -24,6 +24,11 @@ public interface History {
      */
     Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes);
 
+    /** Where {@link #read} meets damage that may lie only below that height: what follows, with a certificate that may be false. */
+    default Optional<CertifiedRange> salvage(int partition, long afterHeight) {
+        return Optional.empty();
+    }
+
     /**
      * Like {@link #read}, for a range that is only passed on: a store can copy checksummed bytes without decoding and
      * hashing them. It should end no later than the first certificate at or above {@code untilHeight}.

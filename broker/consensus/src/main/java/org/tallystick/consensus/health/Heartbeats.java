@@ -20,7 +20,7 @@ public final class Heartbeats {
     /** A survey that lists no more heights and bases than this is soon across, so it is sent as often as it is asked for. */
     private static final int SMALL_SURVEY_ENTRIES = 8192;
 
-    /** A member that has stated an unknown recovery is asked again so often, or one lie would outlast its liar. */
+    /** A member that has stated an unknown recovery or height is asked again so often, or one lie would outlast its liar. */
     private static final int HEARTBEATS_PER_RESURVEY = 64;
 
     private final Environment env;
@@ -112,7 +112,9 @@ public final class Heartbeats {
             List<Height> heights = survey == null ? changed : certified.all();
             boolean wantsSurvey = !peer.isSurveyed
                     || !peers.isAlive(peer.member)
-                    || (number % HEARTBEATS_PER_RESURVEY == 0 && core.awaitsRecoveryOf(peer.member));
+                    || (number % HEARTBEATS_PER_RESURVEY == 0
+                            && (core.awaitsRecoveryOf(peer.member)
+                                    || (peers.isCaughtUp() && peer.hasStaleClaim(env.now()))));
             peer.wantsSurvey = false;
             if (survey != null && isLarge(survey, heights)) {
                 peer.largeSurveyNumber = number;
@@ -189,6 +191,9 @@ public final class Heartbeats {
             return;
         }
         peer.isSurveyed = true;
+        if (peer.hasStaleClaim(env.now())) {
+            peer.forgetClaimsBeyond(heights);
+        }
         if (peer.head == null) {
             peer.head = new ArrayList<>(heights);
             peer.headAt = env.now();

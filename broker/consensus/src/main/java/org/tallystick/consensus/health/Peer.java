@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -179,6 +180,17 @@ public final class Peer {
         head = null;
         lastLapMicros = Long.MAX_VALUE;
         claims.clear();
+    }
+
+    /** True if it has long stated a height that nobody has supplied. It is then surveyed again, or one lie would outlast its liar (P8). */
+    boolean hasStaleClaim(long now) {
+        return claims.values().stream().anyMatch(claim -> now - claim.since > Timings.LONGEST_DELAY_MICROS);
+    }
+
+    void forgetClaimsBeyond(List<Height> surveyed) {
+        var heights = new HashMap<Integer, Long>();
+        surveyed.forEach(height -> heights.put(height.partition(), height.height()));
+        claims.entrySet().removeIf(claim -> claim.getValue().height > heights.getOrDefault(claim.getKey(), 0L));
     }
 
     /** True if it has sent a survey since this start, and says that it may vote. */

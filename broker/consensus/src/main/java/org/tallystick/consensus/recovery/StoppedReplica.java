@@ -265,7 +265,23 @@ public final class StoppedReplica {
                 out.accept(new SuppliedRange(null, last));
             }
         }
-        supplyAbove(partition, floor, spares, out);
+        supplyAbove(
+                partition,
+                floor,
+                (_, height) -> spares.after(partition, height).or(() -> salvage(partition, height, reports)),
+                out);
+    }
+
+    private Optional<CertifiedRange> salvage(int partition, long height, RecoveryPlanner reports) {
+        try {
+            CertifiedRange rest =
+                    history.salvage(partition, height).map(anchors::addTo).orElse(null);
+            return rest == null
+                    ? Optional.empty()
+                    : reports.provenAfter(partition, height, new SuppliedRange(null, rest));
+        } catch (InvalidProofException rottenCertificate) {
+            return Optional.empty();
+        }
     }
 
     private void supplyAbove(int partition, long floor, Spares spares, Consumer<SuppliedRange> out) {

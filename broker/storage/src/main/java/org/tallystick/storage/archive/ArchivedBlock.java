@@ -40,7 +40,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
             return null;
         }
         try {
-            return parse(readBytes(), countUpTo(afterHeight));
+            return parse(checked(readBytes()), countUpTo(afterHeight));
         } catch (MalformedException e) {
             throw new MalformedException(disk.describe(file()) + ", byte " + entry.position() + " and the "
                     + entry.length() + " from there: " + e.getMessage());
@@ -48,9 +48,15 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
     }
 
     @Override
+    public RawRange salvage(long afterHeight) throws IOException {
+        MalformedException.require(entry.length() > Checksums.BYTES, "nothing is left of it");
+        return parse(BadSectors.readAround(disk, file(), entry.position(), entry.length()), countUpTo(afterHeight));
+    }
+
+    @Override
     public Optional<BatchLocation> locate(long height) throws IOException {
         if (entry.isScattered()) {
-            var in = readerOf(readBytes());
+            var in = readerOf(checked(readBytes()));
             int index = (int) (height - firstHeight());
             int length = lengths(in)[index];
             long place = places(in)[index];
@@ -142,7 +148,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
     }
 
     private static ByteReader readerOf(byte[] bytes) {
-        return new ByteReader(ByteBuffer.wrap(checked(bytes), 0, bytes.length - Checksums.BYTES));
+        return new ByteReader(ByteBuffer.wrap(bytes, 0, bytes.length - Checksums.BYTES));
     }
 
     private int[] lengths(ByteReader in) {

@@ -31,6 +31,11 @@ public interface Block {
     @Nullable
     RawRange read(long afterHeight, Room room) throws IOException;
 
+    /** The batches above {@code afterHeight}, even if damage elsewhere in the block has spoilt their checksum. Nothing vouches for them. */
+    default RawRange salvage(long afterHeight) throws IOException {
+        return Objects.requireNonNull(read(afterHeight, Room.ANY));
+    }
+
     default RawRange readAll() throws IOException {
         return Objects.requireNonNull(read(firstHeight() - 1, Room.ANY));
     }

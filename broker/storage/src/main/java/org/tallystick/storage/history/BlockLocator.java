@@ -25,7 +25,7 @@ import org.tallystick.storage.state.StoreState;
 /** Finds a readable block for a height, in the journal, the archive or cold history, and keeps the list of those that have none. */
 public final class BlockLocator {
     private static final int MAX_KNOWN_DAMAGE = 1 << 16;
-    private static final int MAX_COPIES = 8;
+    static final int MAX_COPIES = 8;
 
     final StoreState storeState;
     final Archive archive;

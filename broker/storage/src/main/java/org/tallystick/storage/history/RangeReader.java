@@ -22,7 +22,7 @@ import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.state.LogBounds;
 
-/** Puts ranges together from blocks. Nothing that fails a check is returned. */
+/** Puts ranges together from blocks. Only {@link #salvage} returns anything that fails a checksum. */
 public final class RangeReader {
     private final BlockLocator blocks;
 
@@ -35,6 +35,22 @@ public final class RangeReader {
             return gather(partition, afterHeight, Long.MAX_VALUE, softLimitBytes)
                     .map(RawRange::decode);
         } catch (MalformedException e) {
+            throw BlockLocator.damaged(partition, afterHeight + 1, e);
+        }
+    }
+
+    /** The rest of a damaged block, if its hashes lead to its certificate. The caller must check that certificate's signatures. */
+    public Optional<CertifiedRange> salvage(int partition, long afterHeight) {
+        try {
+            for (Block block : blocks.holding(partition, afterHeight + 1, BlockLocator.MAX_COPIES)) {
+                try {
+                    return Optional.of(block.salvage(afterHeight).decode());
+                } catch (MalformedException e) {
+                    // The damage lies in that rest. There may be another copy.
+                }
+            }
+            return Optional.empty();
+        } catch (IOException e) {
             throw BlockLocator.damaged(partition, afterHeight + 1, e);
         }
     }

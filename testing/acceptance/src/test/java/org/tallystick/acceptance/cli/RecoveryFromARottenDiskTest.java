@@ -36,6 +36,9 @@ class RecoveryFromARottenDiskTest {
     private final Map<String, Integer> logged = new HashMap<>();
     private LocalExchange exchange;
 
+    /** So much gives each message a stored block of its own. */
+    private int paddingBytes = 900_000;
+
     @BeforeEach
     void found() {
         exchange = new LocalExchange(
@@ -136,12 +139,37 @@ class RecoveryFromARottenDiskTest {
                 .containsExactly("first message", "rotten message", "last message");
     }
 
-    /** Each message gets a certificate and a stored block of its own, which those members then hold. */
+    /** KB-4. The two messages share a stored block, whose checksum is wrong. */
+    @Test
+    void theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches() throws IOException {
+        int behind = 2;
+        paddingBytes = 0;
+        log("rotten", List.of(behind, SURVIVOR), "rotten message");
+        exchange.node(behind).stop();
+        log("rotten", List.of(SURVIVOR), "last message");
+        exchange.node(SURVIVOR).stop();
+        List.of(0, 1).forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
+
+        WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
+        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
+        onNode("supply", behind).succeeded();
+        onNode("supply", SURVIVOR).succeeded();
+        WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
+        resume(WIPED);
+
+        assertThat(tally("subscribe rotten --from-beginning --max 2")
+                        .succeeded()
+                        .lines())
+                .containsExactly("rotten message", "last message");
+    }
+
+    /** Each message gets a certificate of its own, which those members then hold. */
     private void log(String topic, List<Integer> holders, String... messages) {
         tally("topic create " + topic + " --partitions 1").succeeded();
         for (String message : messages) {
             start("publish " + topic + " --timeout 120")
-                    .type(message + " ".repeat(900_000) + "\n")
+                    .type(message + " ".repeat(paddingBytes) + "\n")
                     .finish()
                     .succeeded();
             int count = logged.merge(topic, 1, Integer::sum);
