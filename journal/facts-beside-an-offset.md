@@ -8,7 +8,7 @@ Nor does the lack of one say whether the group is older than the partition ([OUT
 | A new format of the tables | It would stop every app that has not upgraded. |
 | A whole `Position` for each commit | It takes a look-up in the partition for each offset, and about 70 bytes of a table that holds 1 MiB. |
 | Bytes behind the packed table | Level 2 ignores them, but its next write drops them for all groups. |
-| Kafka's leader epochs | They would also protect a running consumer of Java's client or a recent librdkafka. But clients ignore metadata with a lower epoch, so a gateway that has not heard of a recovery could no longer name a leader. Not tried. |
+| Kafka's leader epochs | They would also protect a running consumer of Java's client or a recent librdkafka. But clients ignore metadata with a lower epoch, so a gateway that has not heard of a recovery could no longer name a leader. They were [added later](bugs/bug-new-gateway-1.md), since such a client asks again. |
 | **Two entries among the position's former keys** | Chosen. Level 2 keeps them while the position stands, drops them when it moves it, and never finds them revoked. |
 
 None was timed. `CommitFacts` has the last recovery of the partition's nodes, and the count of partitions when the group began.

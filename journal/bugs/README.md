@@ -124,7 +124,11 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-202](bug-lib-202.md) | LIB-202: a group of sixteen evicted healthy subscribers |
 | [bug-stress-205](bug-stress-205.md) | STRESS-205: one `tally subscribe --group` saved fast enough to fill its member's registers |
 | [bug-lib-507](bug-lib-507.md) | LIB-507: a new gateway took a quiet group for new, and it skipped an added partition |
-| [bug-kc-1](bug-kc-1.md) | KC-1: a group that has moved from Kafka can skip its unread records. It is open |
+| [bug-kc-1](bug-kc-1.md) | KC-1: a group that has moved from Kafka can skip its unread records |
+| [bug-conn-701](bug-conn-701.md) | CONN-701: a commit during an outage was never set back |
+| [bug-conn-702](bug-conn-702.md) | CONN-702: a consumer that started during a stall was given a lost offset |
+| [bug-conn-703](bug-conn-703.md) | CONN-703: a monitor's question let a member commit a lost offset |
+| [bug-conn-705](bug-conn-705.md) | CONN-705: the admin client counted a lag from a lost offset |
 | [bug-rev-6](bug-rev-6.md) | REV-6: a partition that moved skipped the warning of a revoked key |
 
 ## Progress and leaders

@@ -8,8 +8,8 @@
 
 **Fix.** Such a group is `PreparingRebalance`.
 
-**What remains.** A consumer's own figure for its lag can be too low while it catches up.
+**The second half.** A consumer's own figure for its lag was too low while the gateway caught up, since a fetch gave the end from when reading began. The gateway now asks a quorum again each second while it is short of the known end, or while messages reach it a second later than they once did. That needs no agreement of clocks.
 
-**Tests.** `ConsumerGroupTest#aGroupIsNotEmptyWhileItsConsumersAreAwaited`.
+**Tests.** `ConsumerGroupTest#aGroupIsNotEmptyWhileItsConsumersAreAwaited`, and `FreshOffsetsTest#norWhileItCatchesUp`. Both fail without their fixes.
 
-**Cost.** None.
+**Cost.** Up to 200 questions a second for a connection that is behind.

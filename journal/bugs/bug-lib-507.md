@@ -6,10 +6,8 @@
 
 **Cause.** The count of partitions at a group's start was only in the last gateway's memory, and the next one noted the new count.
 
-**Fix.** Only an app's first gateway notes it. So OUT-7 is open again for groups that begin at a later one.
-
-**What is left to try.** Store the count when a group first asks. Groups that never commit would then take room, so such entries need a budget of their own.
+**Fix.** At first only an app's first gateway noted it, which reopened OUT-7 for the others. Now it is stored when a group first asks.
 
 **Tests.** `ResumedOffsetsTest#aGroupThatBeganBeforeAGrowthIsNotTakenForNewByTheNextGateway`.
 
-**Cost.** Those groups may read old records.
+**Cost.** One write.

@@ -20,6 +20,14 @@ No gateway can mend that for every client: once the new branch has grown past th
 **Committed offsets.** A commit now [stores its recovery](../facts-beside-an-offset.md). A group that asks for its offsets after a loss is given the first lost offset, a native reader is warned with `NOT_IN_THE_LOG`, and `tally lag` says `diverged`.
 `OffsetsAcrossGroupsTest#aGroupThatHadReadLostRecordsGoesOnWhereTheLossBegins` shows that. 
 A member that runs through the recovery has its next commit refused with `ILLEGAL_GENERATION`, if the group's stored offset is among the lost. It then loses its partitions, and asks again (`#aMemberThatRunsThroughALossIsSentBackToTheRecordsThatItHasPassed`).
-To do so after every recovery would fail commits where nothing was lost.
 
-**Still open** is a running consumer that reconnects, and that either assigns itself partitions or had committed none of the lost records.
+**Running consumers.** `LeaderEpochs` shows each recovery as one of Kafka's leader epochs, in metadata, batches and committed offsets, and answers `OffsetForLeaderEpoch`. A fetch is fenced by the records that it would get, so no race with the gateway's own knowledge can let one through.
+Metadata waits for no quorum, and gives the last recovery that the gateway has heard of. A commit that names its epoch is stored with that.
+`OffsetsAcrossGroupsTest#aConsumerThatRunsThroughTheLossAndReconnectsSkipsNothing` and `#norDoesOneThatHasOnlyAskedForItsOffsetOrCommitsALostOneAfterwards` fail without this.
+On real processes, librdkafka 2.3 went back from offset 10 to 5, with `assign` and with `subscribe`. kafka-python 2.3 did not: it checks no epoch, and names its last record's in a fetch, so it is never fenced.
+
+A member of such a client is also refused a commit beyond what the recovery has kept, even if its stored offset is sound. That costs its group one rebalance after a recovery that lost nothing.
+
+**Still open** is a consumer that checks no epoch, and that assigns itself partitions or has no stored offset (`#norDoesOneThatKnowsNoEpochs`).
+For one that assigns itself partitions no gateway can mend that. Take a consumer that had read up to 10 on the lost branch, and one whose app seeks to 10 in the new log. Each opens a connection and sends the same bytes.
+An answer that stops or rewinds the first does so to the second too, for as long as that offset is kept, and the gateway cannot know how far the lost branch went.

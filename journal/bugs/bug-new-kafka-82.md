@@ -10,4 +10,4 @@ A tester of the gateway found it on real processes, in the first fix of [NEW-KAF
 
 **Test.** `CommitOrderTest#soMayAConsumerThatAssignsItselfAPartitionWhichAnotherHasCommitted`, which fails without the fix.
 
-**Cost.** NEW-KAFKA-80 is open again for the others, where it takes a fault.
+**Since.** That reopened NEW-KAFKA-80 for the others. They go by their client IDs again, but may commit on top of an offset that they have asked for: `CommitUnderWayTest#aConsumerThatGoesOnFromAYoungerTwinsOffsetNeedsNoSecondTry`.

@@ -10,4 +10,7 @@
 
 **Tests.** `ResumedOffsetsTest#onlyAPartitionThatWasAddedAfterTheGroupBeganIsReadFromItsStart`.
 
-**Cost.** A group without that fact still reads such a partition from its start: one from an earlier release, one that began by a reset, or [one that began at any but the app's first gateway](bug-lib-507.md). That is still open, and `ResumedOffsetsTest#norIsOneThatBeginsThereTakenForOld` shows it.
+**The rest.** The count was only in memory until the first commit, so [only an app's first gateway could note it](bug-lib-507.md). It is now stored as a `TableNote` before the group gets its answer.
+`ResumedOffsetsTest#norIsOneThatBeginsThereTakenForOld` fails without that, and `TableNoteTest` has the bounds.
+
+**Cost.** A group's first start in a topic takes a write. A group that began under an earlier release, or that commits without ever having asked, may be older than the partition, and so reads it from its start.

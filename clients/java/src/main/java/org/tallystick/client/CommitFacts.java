@@ -11,10 +11,11 @@ import java.util.stream.Stream;
  *
  * @param recovery the last that the partition's nodes had had, or {@link #UNKNOWN_RECOVERY}
  * @param firstPartitionCount how many partitions the topic had when the group began to read it, or 0 if that is not known
+ * @param isItsConsumersWord whether the consumer has named that recovery, as its last record's leader epoch
  */
-public record CommitFacts(int recovery, int firstPartitionCount) {
+public record CommitFacts(int recovery, int firstPartitionCount, boolean isItsConsumersWord) {
     public static final int UNKNOWN_RECOVERY = -1;
-    public static final CommitFacts NONE = new CommitFacts(UNKNOWN_RECOVERY, 0);
+    public static final CommitFacts NONE = new CommitFacts(UNKNOWN_RECOVERY, 0, false);
 
     /** Nobody can find a key with this hash. */
     private static final long TAG = 1;
@@ -23,7 +24,8 @@ public record CommitFacts(int recovery, int firstPartitionCount) {
         return hasFacts(formerKeys)
                 ? new CommitFacts(
                         (int) (formerKeys.get(1) >> Integer.SIZE),
-                        formerKeys.get(1).intValue())
+                        formerKeys.get(1).intValue() & Integer.MAX_VALUE,
+                        formerKeys.get(1).intValue() < 0)
                 : NONE;
     }
 
@@ -36,7 +38,8 @@ public record CommitFacts(int recovery, int firstPartitionCount) {
     }
 
     List<Long> before(List<Long> keys) {
-        long packed = ((long) recovery << Integer.SIZE) | Integer.toUnsignedLong(firstPartitionCount);
+        long packed = ((long) recovery << Integer.SIZE)
+                | Integer.toUnsignedLong(firstPartitionCount | (isItsConsumersWord ? Integer.MIN_VALUE : 0));
         return equals(NONE)
                 ? keys
                 : Stream.concat(Stream.of(TAG, packed), keys.stream()).toList();

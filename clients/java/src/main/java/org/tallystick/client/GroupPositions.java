@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -46,7 +47,7 @@ public final class GroupPositions {
     private final GroupTable committed;
     private final GroupTable saved;
     private final Bookmarks bookmarks;
-    private final Map<String, Integer> firstPartitionCounts = new HashMap<>();
+    private final Map<String, Integer> firstPartitionCounts = new ConcurrentHashMap<>();
 
     /**
      * @param committed from {@link PositionStore#ofKafkaGroups}
@@ -62,6 +63,7 @@ public final class GroupPositions {
                 .formerKeys()
                 .forEach((partition, keys) -> firstPartitionCounts.merge(
                         partition.topic(), CommitFacts.in(keys).firstPartitionCount(), Math::max));
+        firstPartitionCounts.values().removeIf(count -> count == 0);
     }
 
     static GroupTable tableOfReader(GroupTable.Row row) {
@@ -101,9 +103,20 @@ public final class GroupPositions {
         GroupTable.Row row = committed.row(group);
         boolean isCommitted =
                 Objects.equals(in(partition), row.bookmarks().byPartition().get(partition));
+        CommitFacts stored = isCommitted ? CommitFacts.in(row.formerKeysOf(partition)) : CommitFacts.NONE;
         return new CommitFacts(
-                isCommitted ? CommitFacts.in(row.formerKeysOf(partition)).recovery() : CommitFacts.UNKNOWN_RECOVERY,
-                firstPartitionCounts.getOrDefault(partition.topic(), 0));
+                stored.recovery(), firstPartitionCountOf(partition.topic()), stored.isItsConsumersWord());
+    }
+
+    /** The table's note may make way, so each commit takes the count along. */
+    private int firstPartitionCountOf(String topic) {
+        return firstPartitionCounts.computeIfAbsent(
+                topic, any -> (int) committed.numberOf(TableNote.ofFirstStart(group, topic)));
+    }
+
+    /** Whether the gateway has seen MirrorMaker move it from another cluster. */
+    public boolean isMoved() {
+        return committed.numberOf(TableNote.ofMovedGroup(group)) > 0;
     }
 
     /** The last recovery before the position was reached, or {@link CommitFacts#UNKNOWN_RECOVERY}. */
@@ -253,7 +266,7 @@ public final class GroupPositions {
     public boolean isAddedSince(String name, TopicLayout topic, int index) {
         IntPredicate hasPosition = at -> bookmarks.byPartition().containsKey(new TopicPartition(name, at));
         return !hasPosition.test(index)
-                && index >= firstPartitionCounts.getOrDefault(name, 0)
+                && index >= firstPartitionCountOf(name)
                 && IntStream.range(0, topic.placementOf(index).firstIndex()).anyMatch(hasPosition);
     }
 

@@ -167,6 +167,43 @@ public final class GroupTable {
         return rows.getOrDefault(group, Row.NONE);
     }
 
+    /** Its number, or 0 if the table does not have it. */
+    public long numberOf(TableNote note) {
+        return get(note.rowName()).nativeSaves();
+    }
+
+    /** With those of these notes that it lacks and has room for. */
+    public GroupTable withNotes(Map<TableNote, Integer> notes, long timeMillis) {
+        var next = new TreeMap<>(rows);
+        notes.forEach((note, number) ->
+                next.putIfAbsent(note.rowName(), new Row(timeMillis, new Bookmarks(Map.of(), number), Map.of())));
+        for (TableNote.Kind kind : TableNote.Kind.values()) {
+            notesIn(next, kind.prefix).stream().skip(TableNote.MAX_OF_A_KIND).forEach(next::remove);
+        }
+        return next.equals(rows) || bytesOf(next) > MAX_BYTES
+                ? this
+                : new GroupTable(next, lostAtMillis, formerWriters);
+    }
+
+    public GroupTable withoutNotesOf(String group) {
+        var next = new TreeMap<>(rows);
+        for (TableNote.Kind kind : TableNote.Kind.values()) {
+            notesIn(next, kind.prefixOf(group)).forEach(next::remove);
+        }
+        return next.size() == rows.size() ? this : new GroupTable(next, lostAtMillis, formerWriters);
+    }
+
+    /** The names of their rows, newest first. */
+    private static List<String> notesIn(Map<String, Row> rows, String prefix) {
+        return rows.entrySet().stream()
+                .filter(row -> row.getKey().startsWith(prefix)
+                        && row.getValue().bookmarks.byPartition().isEmpty())
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparingLong(Row::usedAtMillis).reversed()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Also if all its positions have been cleared. */
     boolean hasRowOf(String group) {
         return rows.containsKey(group);
@@ -197,6 +234,10 @@ public final class GroupTable {
         next.put(group, row);
         next.values().removeIf(Row::saysNothing);
         if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
+            return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
+        }
+        notesIn(next, TableNote.Kind.FIRST_START.prefix).forEach(next::remove);
+        if (bytesOf(next) <= MAX_BYTES) {
             return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
         }
         next.values().removeIf(other -> row.usedAtMillis - other.usedAtMillis > LEAST_IDLE_MILLIS);

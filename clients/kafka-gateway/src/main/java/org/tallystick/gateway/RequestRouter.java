@@ -28,6 +28,7 @@ import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,10 @@ import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
+import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.GroupCoordinator;
+import org.tallystick.gateway.groups.MirrorMakerIds;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
@@ -67,6 +70,7 @@ final class RequestRouter implements RequestHandler {
     private final Shared shared;
     private final PeerGateways peers;
     private final Inflow inflow;
+    private final ScheduledExecutorService thread;
     private final String clientHost;
     private final ConnectionHandle connection;
 
@@ -74,6 +78,8 @@ final class RequestRouter implements RequestHandler {
     private final ListOffsetsHandler offsetsHandler;
     private final MemoryShare memory;
     private final ProduceHandler.Connection producing;
+    private final GroupWaits waits;
+    private boolean hasAnswered;
 
     /** Waits while the client has counts of partitions that no quorum has confirmed. */
     private final AtomicReference<Future<?>> unconfirmedCounts = new AtomicReference<>(new CompletableFuture<>());
@@ -89,10 +95,11 @@ final class RequestRouter implements RequestHandler {
         this.shared = shared;
         this.peers = peers;
         this.inflow = inflow;
+        this.thread = thread;
         this.clientHost = clientHost;
         this.connection = connection;
         this.memory = memory;
-        var waits = new GroupWaits(shared.app, thread);
+        this.waits = new GroupWaits(shared.app, thread);
         this.producing = shared.produce.connect(memory, thread, inflow, waits);
         this.offsetsHandler = new ListOffsetsHandler(shared.app, memory, thread, waits);
         this.fetchHandler = new FetchHandler(shared.app, memory, thread, waits);
@@ -111,14 +118,21 @@ final class RequestRouter implements RequestHandler {
         String clientId = Objects.requireNonNullElse(header.clientId(), "");
         return switch (request) {
             case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
-            case FetchRequest _, ListOffsetsRequest _ when shared.claim.isCutOff() -> sendAway();
+            case FetchRequest _, ListOffsetsRequest _, OffsetsForLeaderEpochRequest _
+            when shared.claim.isCutOff() -> sendAway();
             case InitProducerIdRequest producer
             when standsBy -> shared.produce.newProducerIdForTheHolder(producer, connection);
+            case ProduceRequest copies
+            when MirrorMakerIds.copiesRecords(clientId) ->
+                producing
+                        .answer(copies, software, clientId, beganAtNanos)
+                        .thenCombine(shared.coordinator.noteCopies(copies), (answer, _) -> answer);
             case ProduceRequest produce -> producing.answer(produce, software, clientId, beganAtNanos);
             case OffsetFetchRequest offsets
             when PlainCopies.wouldBeMadeBy(offsets, clientId, app) ->
                 CompletableFuture.failedFuture(Errors.GROUP_AUTHORIZATION_FAILED.exception());
-            case FetchRequest fetch -> fetchHandler.answer(fetch);
+            case FetchRequest fetch -> fetchHandler.answer(fetch, software);
+            case OffsetsForLeaderEpochRequest epochs -> LeaderEpochs.answer(app, waits, thread, epochs);
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets, software);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> describeTopics(metadata, software);
@@ -144,14 +158,20 @@ final class RequestRouter implements RequestHandler {
                 shared.coordinator
                         .answer(
                                 request,
-                                software,
-                                new GroupCoordinator.Caller(clientId, clientHost, memory, connection))
+                                new GroupCoordinator.Caller(
+                                        clientId,
+                                        clientHost,
+                                        memory,
+                                        connection,
+                                        software,
+                                        hasAnswered || software != ClientSoftware.UNNAMED))
                         .whenComplete((_, error) -> hangUpIfMisdirected(software, error));
         };
     }
 
     @Override
     public ApiMessage recheck(ApiMessage answer) {
+        hasAnswered = true;
         return shared.coordinator.recheck(answer);
     }
 

@@ -17,10 +17,12 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.tallystick.client.Register;
+import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -35,8 +37,9 @@ import org.tallystick.ledger.roster.Address;
  * every group. Leaders change behind it without any client having to hear of it.
  *
  * @param brokers all that clients may turn to, the leader included
+ * @param hasEpochs whether partitions are given their {@link LeaderEpochs}
  */
-public record ClusterMetadata(Node leader, List<Node> brokers) {
+public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs) {
     /** The highest that it knows. aiokafka asks in a lower one, and kafka-python in 1 or a higher one. */
     private static final int METADATA_VERSION_OF_KAFKAJS = 6;
 
@@ -55,14 +58,15 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
                     .filter(one -> !mayBeKafkajs && !one.equals(leader))
                     .map(ClusterMetadata::brokerAt);
             return new ClusterMetadata(
-                    first, Stream.concat(Stream.of(first), others).toList());
+                    first, Stream.concat(Stream.of(first), others).toList(), false);
         }
         return new ClusterMetadata(
                 brokerAt(leader),
                 Stream.concat(Stream.of(leader), standbys.stream())
                         .distinct()
                         .map(ClusterMetadata::brokerAt)
-                        .toList());
+                        .toList(),
+                LeaderEpochs.areCheckedBy(software));
     }
 
     /**
@@ -91,7 +95,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
                 ? allTopicsOf(app, hasQuorum)
                         .thenApply(all -> all.stream()
                                 .map(topic ->
-                                        describe(topic.name(), app.topics().atLeastAsKnown(topic)))
+                                        describe(app, topic.name(), app.topics().atLeastAsKnown(topic)))
                                 .toList())
                 : Futures.forEach(
                         // Or a short request could ask for a large topic a million times.
@@ -132,7 +136,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
 
     private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {
         return app.usableTopic(ReceiptTopics.topicBehind(name))
-                .thenApply(topic -> describe(name, topic))
+                .thenApply(topic -> describe(app, name, topic))
                 .exceptionally(error -> {
                     short code = KafkaErrors.codeOf(error);
                     return new MetadataResponseTopic()
@@ -158,7 +162,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
                                 .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()))));
     }
 
-    private MetadataResponseTopic describe(String name, Topic topic) {
+    private MetadataResponseTopic describe(GatewayApp app, String name, Topic topic) {
         boolean isTwin = !name.equals(topic.name());
         return new MetadataResponseTopic()
                 .setName(name)
@@ -170,6 +174,10 @@ public record ClusterMetadata(Node leader, List<Node> brokers) {
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
                                 .setLeaderId(leader.id())
+                                .setLeaderEpoch(
+                                        hasEpochs
+                                                ? app.recoveries().lookUp(topic, index)
+                                                : RecordBatch.NO_PARTITION_LEADER_EPOCH)
                                 .setReplicaNodes(List.of(leader.id()))
                                 .setIsrNodes(List.of(leader.id())))
                         .toList());

@@ -174,10 +174,6 @@ public final class ServingClaim {
         return term;
     }
 
-    public boolean isFirstHolder() {
-        return term == FIRST_TERM + 1;
-    }
-
     /** Like {@link #term}, but it also goes by the certified time, and so rises even if a recovery has lost earlier holders' writes. */
     public long session() {
         return session;

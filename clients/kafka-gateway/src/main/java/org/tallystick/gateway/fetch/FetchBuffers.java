@@ -196,7 +196,9 @@ final class FetchBuffers {
             }
             return offset <= span.end().nextOffset()
                     ? CompletableFuture.completedFuture(span)
-                    : spanAfterAPause(partition, buffer).thenApply(again -> requireReached(again, offset));
+                    : spanAfterAPause(partition, buffer)
+                            .thenApply(again -> requireReached(again, offset))
+                            .exceptionallyCompose(error -> LeaderEpochs.failOnceChecked(app, partition, error));
         });
     }
 

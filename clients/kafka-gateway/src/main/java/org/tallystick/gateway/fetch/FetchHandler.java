@@ -26,6 +26,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.GroupWaits;
 import org.tallystick.gateway.wire.MemoryShare;
@@ -77,6 +78,7 @@ public final class FetchHandler {
         CompletableFuture<PartitionData> fetch(TopicPartition twin, long offset, int maxBytes);
     }
 
+    private final GatewayApp app;
     private final ReceiptSource receipts;
     private final ScheduledExecutorService thread;
     private final FetchBuffers fetchBuffers;
@@ -88,12 +90,14 @@ public final class FetchHandler {
 
     private final class Waiting {
         final FetchRequestData request;
+        final ClientSoftware software;
         final List<Wanted> wanted = new ArrayList<>();
         final long sinceNanos = System.nanoTime();
         final CompletableFuture<FetchResponseData> answer = new CompletableFuture<>();
         final List<Future<?>> timers = new ArrayList<>(2);
 
-        Waiting(FetchRequestData request) {
+        Waiting(FetchRequestData request, ClientSoftware software) {
+            this.software = software;
             this.request = request;
         }
 
@@ -121,17 +125,18 @@ public final class FetchHandler {
             ScheduledExecutorService thread,
             GroupWaits waits,
             ReceiptSource receipts) {
+        this.app = app;
         this.receipts = receipts;
         this.thread = thread;
         this.fetchBuffers = new FetchBuffers(app, memory, thread, waits, this::look);
     }
 
-    public CompletableFuture<FetchResponseData> answer(FetchRequest request) {
+    public CompletableFuture<FetchResponseData> answer(FetchRequest request, ClientSoftware software) {
         if (request.data().sessionId() != FetchMetadata.INVALID_SESSION_ID) {
             return CompletableFuture.completedFuture(
                     new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
         }
-        var next = new Waiting(request.data());
+        var next = new Waiting(request.data(), software);
         lookups.values().removeIf(lookup -> next.sinceNanos - lookup.askedAtNanos > FORGET_NANOS);
         int receiptBytes = roomForEachLookupOf(request.data());
         var seen = new HashSet<TopicPartition>();
@@ -221,6 +226,9 @@ public final class FetchHandler {
                     Math.max(0, Math.min(limit - used, wanted.asked.partitionMaxBytes())),
                     isSetAside(wanted) ? share : limit,
                     used == 0);
+            if (LeaderEpochs.areCheckedBy(fetch.software)) {
+                part = LeaderEpochs.unlessFenced(app, wanted.topic, wanted.asked.currentLeaderEpoch(), part);
+            }
             used += part.records().sizeInBytes();
             if (topics.isEmpty() || !topics.getLast().topic().equals(wanted.topic)) {
                 topics.add(new FetchableTopicResponse().setTopic(wanted.topic));

@@ -11,6 +11,7 @@ import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
@@ -19,6 +20,7 @@ import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Consecutive messages as one Kafka batch. */
 final class OutgoingBatch {
@@ -28,6 +30,7 @@ final class OutgoingBatch {
     private final boolean mustHaveOne;
     private final TimestampLead lead;
     private @Nullable MemoryRecordsBuilder builder;
+    private int leaderEpoch;
 
     /** Most messages have the same verified headers as the one before. */
     private List<RecordHeader> verified = List.of();
@@ -42,7 +45,7 @@ final class OutgoingBatch {
         this.lead = lead;
     }
 
-    /** Returns false if it does not fit. */
+    /** Returns false if it does not fit, or is of another {@linkplain LeaderEpochs epoch}. */
     boolean add(Message message) {
         if (verifiedFor == null
                 || !verifiedFor.chainHash().equals(message.chainHash())
@@ -56,13 +59,15 @@ final class OutgoingBatch {
                     message.chainHash(),
                     message.possiblyStale());
         }
+        long recovery = LeaderSchedule.recoveryOf(message.positionAfter().view());
         // Not through the message, which would keep what it has unpacked.
         try {
-            return add(message.decode(), verified, message.timeMillis());
+            return add(message.decode(), verified, message.timeMillis(), recovery);
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
             marked.add(new RecordHeader(VerifiedHeaders.UNDECODABLE, (byte[]) null));
-            return add(new Content(null, message.plainRecord(), List.of(), null), marked, message.timeMillis());
+            return add(
+                    new Content(null, message.plainRecord(), List.of(), null), marked, message.timeMillis(), recovery);
         }
     }
 
@@ -83,7 +88,10 @@ final class OutgoingBatch {
     }
 
     /** The sender's headers keep their places, and the gateway's follow. */
-    boolean add(Content content, List<RecordHeader> gateways, long certifiedMillis) {
+    boolean add(Content content, List<RecordHeader> gateways, long certifiedMillis, long recovery) {
+        if (builder != null && recovery != leaderEpoch) {
+            return false;
+        }
         var all = new ArrayList<RecordHeader>(content.headers().size() + gateways.size());
         for (Header header : content.headers()) {
             if (!VerifiedHeaders.isReserved(header.name())) {
@@ -102,11 +110,15 @@ final class OutgoingBatch {
             return false;
         }
         if (builder == null) {
+            leaderEpoch = Math.toIntExact(recovery);
             builder = MemoryRecords.builder(
                     ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + Math.max(size, expectedBytes)),
+                    RecordBatch.CURRENT_MAGIC_VALUE,
                     Compression.NONE,
                     TimestampType.CREATE_TIME,
-                    firstOffset);
+                    firstOffset,
+                    RecordBatch.NO_TIMESTAMP,
+                    leaderEpoch);
         }
         builder.append(lead.shown(content.timestampMillis(), certifiedMillis), content.key(), content.value(), headers);
         return true;

@@ -33,6 +33,14 @@ final class PartitionBuffer {
     /** After the last message taken. Null if there is none, or no quorum has confirmed it. */
     private @Nullable Position reached;
 
+    /** The least by which this process's clock has been beyond a message's certified time when that arrived. */
+    private long leastDelayMillis = Long.MAX_VALUE;
+
+    private long lastCertifiedMillis;
+
+    /** The last moment at which a message arrived that had evidently waited in the log. */
+    private long lateAtNanos;
+
     private long firstOffset;
     private long bytes;
 
@@ -66,6 +74,7 @@ final class PartitionBuffer {
         this.firstOffset = offset;
         this.feed = feed;
         this.pausedBeforeAtNanos = spanAtNanos;
+        this.lateAtNanos = spanAtNanos;
     }
 
     Feed feed() {
@@ -113,9 +122,11 @@ final class PartitionBuffer {
         return new LogSpan(span.start(), span.end(), true);
     }
 
-    /** What has been read shows how the log has grown since the span, but not while the subscriber is paused or may be cut off. */
+    /** What has been read shows how the log has grown since the span, but not while the subscriber is paused, is behind, or may be cut off. */
     boolean isSpanOutdated() {
-        return lastPausedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS
+        long behindAtNanos = span != null && nextOffset() < span.end().nextOffset() ? System.nanoTime() : lateAtNanos;
+        return behindAtNanos - spanAtNanos > SPAN_LASTS_NANOS
+                || lastPausedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS
                 || (contact != null && contact.lastLapsedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS);
     }
 
@@ -150,6 +161,19 @@ final class PartitionBuffer {
             messages.add(message);
             grow(costOf(message));
             reached = message.possiblyStale() ? null : message.positionAfter();
+            if (message.timeMillis() != lastCertifiedMillis) {
+                noteDelay(message.timeMillis());
+            }
+        }
+    }
+
+    private void noteDelay(long certifiedMillis) {
+        long nowNanos = System.nanoTime();
+        long delayMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) - certifiedMillis;
+        lastCertifiedMillis = certifiedMillis;
+        leastDelayMillis = Math.min(leastDelayMillis, delayMillis);
+        if (TimeUnit.MILLISECONDS.toNanos(delayMillis - leastDelayMillis) > SPAN_LASTS_NANOS) {
+            lateAtNanos = nowNanos;
         }
     }
 

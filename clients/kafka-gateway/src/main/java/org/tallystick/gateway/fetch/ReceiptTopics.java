@@ -1,6 +1,7 @@
 package org.tallystick.gateway.fetch;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
@@ -30,6 +31,10 @@ public final class ReceiptTopics {
         return topic != null && isReceiptsTopic(topic) ? topic.substring(PREFIX.length()) : topic;
     }
 
+    public static TopicPartition partitionBehind(TopicPartition asked) {
+        return new TopicPartition(Objects.requireNonNull(topicBehind(asked.topic())), asked.partition());
+    }
+
     private static MemoryRecords batchOf(
             List<Receipt> receipts, int maxBytes, GatewayApp app, boolean isPossiblyStale) {
         int expectedBytes = (int)
@@ -44,7 +49,8 @@ public final class ReceiptTopics {
             if (!batch.add(
                     new Content(null, receipt.encode(), List.of(), null),
                     headersOf(receipt, app, isPossiblyStale),
-                    receipt.timeMillis())) {
+                    receipt.timeMillis(),
+                    receipt.proof().batch().recovery())) {
                 break;
             }
         }
@@ -87,6 +93,7 @@ public final class ReceiptTopics {
                                     },
                                     thread);
                 }))
+                .exceptionallyCompose(error -> LeaderEpochs.failOnceChecked(app, twin, error))
                 .exceptionally(error -> {
                     app.onError(error);
                     return FetchHandler.failed(twin.partition(), error);

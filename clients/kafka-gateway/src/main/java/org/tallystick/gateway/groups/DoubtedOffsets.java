@@ -7,19 +7,25 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.client.CommitFacts;
 import org.tallystick.client.GroupPositions;
+import org.tallystick.client.TableNote;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.groups.GroupCoordinator.Caller;
+import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.LastRecoveries;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.roster.Names;
 
@@ -34,22 +40,34 @@ final class DoubtedOffsets {
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
     private static final String LOST_NOTE =
             "Not committed. A recovery has lost the records from here to the committed offset.";
+    private static final String MOVED_NOTE = "Not committed. MirrorMaker has copied no offset, so this is the start.";
     private static final String ADDED_NOTE =
             "Not committed. The partition was added to the topic, so this is the start.";
 
     private final GatewayApp app;
     private final LastRecoveries recoveries;
-    private final GivenStarts given;
+    private final CheckedRecoveries checked;
+    private final Function<String, CompletableFuture<Boolean>> isCopy;
     private final String group;
     private final GroupPositions positions;
+    private final Caller caller;
     private final Bookmarks saved;
     private final Set<String> begunTopics;
     private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, Integer> leaderEpochs = new ConcurrentHashMap<>();
+    private final Map<TableNote, Integer> firstStarts = new ConcurrentHashMap<>();
 
     DoubtedOffsets(
-            GatewayApp app, LastRecoveries recoveries, GivenStarts given, String group, GroupPositions positions) {
-        this.recoveries = recoveries;
-        this.given = given;
+            GatewayApp app,
+            CheckedRecoveries checked,
+            Function<String, CompletableFuture<Boolean>> isCopy,
+            String group,
+            GroupPositions positions,
+            Caller caller) {
+        this.caller = caller;
+        this.recoveries = app.recoveries();
+        this.isCopy = isCopy;
+        this.checked = checked;
         this.app = app;
         this.group = group;
         this.positions = positions;
@@ -59,14 +77,37 @@ final class DoubtedOffsets {
     }
 
     /** Where a consumer goes on in these partitions. */
-    CompletableFuture<Bookmarks> resolve(List<TopicPartition> partitions) {
+    CompletableFuture<Resumed> resolve(List<TopicPartition> partitions) {
         return positions
                 .warningsAbout(partitions, app.client())
                 .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
-                .thenApply(_ -> saved.with(starts));
+                .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
+                .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs));
+    }
+
+    /** For tools, which would otherwise count the lag from a lost offset. */
+    CompletableFuture<Resumed> withoutLosses(Bookmarks all) {
+        return Futures.forEach(all.byPartition().keySet(), this::setBackIfLost)
+                .thenApply(_ -> new Resumed(all.with(starts), leaderEpochs));
+    }
+
+    /** The counts of partitions in the topics in which {@link #resolve} has found the group to be new. */
+    Map<TableNote, Integer> firstStarts() {
+        return firstStarts;
+    }
+
+    /** See {@link MirrorMakerIds}. */
+    private CompletableFuture<Void> startIfCopied(TopicPartition asked) {
+        if (saved.byPartition().containsKey(asked) || starts.containsKey(asked)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return unlessUnreadable(isCopy.apply(asked.topic())
+                .thenCompose(isCopied -> isCopied
+                        ? startOf(asked).thenAccept(start -> starts.put(asked, new Bookmark(start, null, MOVED_NOTE)))
+                        : CompletableFuture.completedFuture(null)));
     }
 
     /** After a loss, new records take the offsets of those that the group had read. */
@@ -76,14 +117,21 @@ final class DoubtedOffsets {
         if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
             return CompletableFuture.completedFuture(null);
         }
+        TopicPartition partition = ReceiptTopics.partitionBehind(asked);
         return unlessUnreadable(recoveries
-                .of(asked)
+                .of(partition)
                 .thenCompose(last -> recoveries
-                        .keptUpTo(asked, stored.nextOffset(), recovery, last.number())
-                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last.number()))));
+                        .keptUpTo(partition, stored.nextOffset(), recovery, last.number())
+                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last))));
     }
 
-    private void setBack(TopicPartition asked, long committed, long kept, int recovery) {
+    private void setBack(TopicPartition asked, long committed, long kept, LastRecoveries.Last last) {
+        // Apps expect to get back just what they have committed. But while the gateway cannot rule a loss out, the
+        // consumer must.
+        if (LeaderEpochs.areCheckedBy(caller.software())
+                && (positions.factsOf(asked).isItsConsumersWord() || !last.isConfirmed())) {
+            leaderEpochs.put(asked, (int) positions.recoveryOf(asked));
+        }
         if (kept < committed) {
             LOG.warn(
                     "The group {} of {} had come to offset {} in {}, but a recovery has lost the records from {} on. It goes on there.",
@@ -94,8 +142,8 @@ final class DoubtedOffsets {
                     kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
         }
-        if (recovery > 0) {
-            given.onChecked(group, asked, recovery);
+        if (last.number() > 0) {
+            checked.onChecked(group, asked, caller.connection().number(), last.number());
         }
     }
 
@@ -131,7 +179,7 @@ final class DoubtedOffsets {
                 .thenCompose(partition -> app.topic(partition.topic()))
                 .thenCompose(topic -> {
                     if (!begunTopics.contains(asked.topic())) {
-                        given.onFirstStart(group, asked.topic(), topic.partitionCount());
+                        firstStarts.put(TableNote.ofFirstStart(group, asked.topic()), topic.partitionCount());
                     }
                     return positions.isAddedSince(asked.topic(), topic, asked.partition())
                             ? startOfAdded(asked)
@@ -143,7 +191,7 @@ final class DoubtedOffsets {
     /** The group's true position there is 0, so that will do while the partition's nodes are down and cannot say what has expired. */
     private CompletableFuture<Long> startOfAdded(TopicPartition asked) {
         return recoveries
-                .of(asked)
+                .of(ReceiptTopics.partitionBehind(asked))
                 .thenCompose(last -> last.isConfirmed()
                         ? startOf(asked)
                         : startOf(asked)

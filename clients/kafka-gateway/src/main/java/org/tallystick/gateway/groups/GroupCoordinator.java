@@ -40,6 +40,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -50,6 +51,8 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.tallystick.client.TableNote;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -77,8 +80,18 @@ public final class GroupCoordinator {
     private static final int TICKS_PER_RENEWAL_CHECK = 10;
     private static final int MAX_TRACES = Note.CONSUMERS.maxBytes / ConsumerTrace.BYTES;
 
-    /** Who sent a request. */
-    public record Caller(String clientId, String host, MemoryShare memory, ConnectionHandle connection) {}
+    /**
+     * Who sent a request.
+     *
+     * @param followsAnAnswer false if its connection has had no answer, so that all of that may have been held up
+     */
+    public record Caller(
+            String clientId,
+            String host,
+            MemoryShare memory,
+            ConnectionHandle connection,
+            ClientSoftware software,
+            boolean followsAnAnswer) {}
 
     /** What a request would commit or clear, and why not in its other partitions. */
     private record Offsets(Map<TopicPartition, Optional<Bookmark>> bookmarks, Map<TopicPartition, Errors> objections) {}
@@ -97,6 +110,7 @@ public final class GroupCoordinator {
     private final CommitOrder commitOrder = new CommitOrder();
     private final OfferedIds offeredIds = new OfferedIds();
     private final OffsetStore offsetStore;
+    private final CopiedTopics copiedTopics;
     private final Future<?> ticks;
     private boolean hasInherited;
     private long tickCount;
@@ -108,6 +122,11 @@ public final class GroupCoordinator {
         this.thread = thread;
         this.order = new StepQueue(thread);
         this.offsetStore = new OffsetStore(app, claim, thread);
+        this.copiedTopics = new CopiedTopics(
+                app,
+                thread,
+                note -> OffsetStore.forConsumers(
+                        claim.confirmed().thenComposeAsync(_ -> offsetStore.store(note), thread)));
         this.ticks = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -123,6 +142,13 @@ public final class GroupCoordinator {
         return claim.isValid()
                 ? CompletableFuture.completedFuture(MAX_GROUPS).thenComposeAsync(offsetStore::lags, thread)
                 : CompletableFuture.completedFuture(Map.of());
+    }
+
+    /** Completes once it is stored that these topics hold copies, or that has failed and is left to a later try. */
+    public CompletableFuture<Void> noteCopies(ProduceRequest request) {
+        List<String> topics =
+                request.data().topicData().stream().map(TopicProduceData::name).toList();
+        return CompletableFuture.completedFuture(topics).thenComposeAsync(copiedTopics::note, thread);
     }
 
     private static long now() {
@@ -142,6 +168,7 @@ public final class GroupCoordinator {
         if (++tickCount % TICKS_PER_RENEWAL_CHECK == 0 && claim.isValid()) {
             groups.keySet().forEach(offsetStore::noteUseOf);
             offsetStore.renewIfDue();
+            copiedTopics.retryFailed();
             groups.values().forEach(this::watchForGrowth);
         }
     }
@@ -197,11 +224,10 @@ public final class GroupCoordinator {
      * Takes any of the requests about groups. Each waits until no other gateway can be serving the app, so that a group never
      * runs in two places.
      */
-    public CompletableFuture<ApiMessage> answer(AbstractRequest request, ClientSoftware software, Caller caller) {
-        CompletableFuture<ApiMessage> answer = answer(request, caller);
+    public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
+        CompletableFuture<ApiMessage> answer = answerIfServing(request, caller);
         return request instanceof OffsetFetchRequest
-                ? answer.exceptionallyCompose(
-                        error -> CompletableFuture.failedFuture(failureOfFetch(error, software, caller)))
+                ? answer.exceptionallyCompose(error -> CompletableFuture.failedFuture(failureOfFetch(error, caller)))
                 : answer;
     }
 
@@ -209,12 +235,12 @@ public final class GroupCoordinator {
      * No error makes all clients ask for their offsets again. librdkafka does so only while the coordinator loads, or on a new connection.
      * aiokafka, and Java's consumers before 3.9, give up on a coordinator that is not available.
      */
-    private static Throwable failureOfFetch(Throwable error, ClientSoftware software, Caller caller) {
+    private static Throwable failureOfFetch(Throwable error, Caller caller) {
         ApiException cause = KafkaErrors.asKafkas(error);
         if (!(cause instanceof RetriableException)) {
             return error;
         }
-        if (software != ClientSoftware.OTHER) {
+        if (caller.software != ClientSoftware.OTHER) {
             return Errors.NOT_COORDINATOR.exception(cause.getMessage());
         }
         if (cause instanceof NotCoordinatorException) {
@@ -224,7 +250,7 @@ public final class GroupCoordinator {
         return Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(cause.getMessage());
     }
 
-    private CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
+    private CompletableFuture<ApiMessage> answerIfServing(AbstractRequest request, Caller caller) {
         if (claim.standsBy() || claim.isCutOff()) {
             if (!(request.data() instanceof ListGroupsRequestData)) {
                 return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
@@ -321,11 +347,11 @@ public final class GroupCoordinator {
                         .thenApply(outcome -> new HeartbeatResponseData().setErrorCode(outcome.code()));
             case LeaveGroupRequestData _ -> onceStored(leave((LeaveGroupRequest) request));
             case OffsetCommitRequestData commit -> commit(commit, caller, offsets);
-            case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
+            case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request, caller);
             case DescribeGroupsRequestData names ->
                 Futures.forEach(
                                 names.groups(),
-                                name -> describe(name)
+                                name -> describe(name, caller)
                                         .thenApply(group -> names.includeAuthorizedOperations()
                                                 ? group.setAuthorizedOperations(AuthorizedOperations.ON_ITS_GROUPS)
                                                 : group))
@@ -376,16 +402,14 @@ public final class GroupCoordinator {
         if (objection != Errors.NONE) {
             throw objection.exception();
         }
-        if (!commitOrder.admit(request, offsets.bookmarks.keySet(), caller.connection.number())) {
-            // If a client is still there, it tries again on a new connection.
-            caller.connection.close().run();
-            throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
-        }
+        Map<TopicPartition, Commit> commits = OffsetMessages.commitsIn(request);
+        commits.keySet().retainAll(offsets.bookmarks.keySet());
+        commitOrder.admit(request, commits, caller);
         OffsetCommitResponseData answer = OffsetMessages.answerTo(request, offsets.objections);
         return offsets.bookmarks.isEmpty()
                 ? CompletableFuture.completedFuture(answer)
                 : offsetStore
-                        .commit(request.groupId(), offsets.bookmarks, request.generationIdOrMemberEpoch() >= 0)
+                        .commit(request, offsets.bookmarks, commits, caller)
                         .whenComplete((_, error) -> {
                             if (error != null && KafkaErrors.codeOf(error) == Errors.ILLEGAL_GENERATION.code()) {
                                 thread.execute(() -> groups.getOrDefault(request.groupId(), new ConsumerGroup())
@@ -395,15 +419,28 @@ public final class GroupCoordinator {
                         .thenApply(_ -> answer);
     }
 
-    private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request) {
+    private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request, Caller caller) {
         return Futures.forEach(
                         request.groups(),
                         asked -> offsetStore
-                                .resume(asked.groupId(), OffsetMessages.partitionsIn(asked))
-                                .thenApply(saved -> OffsetMessages.answerTo(asked, saved)))
+                                .resume(asked.groupId(), OffsetMessages.partitionsIn(asked), caller)
+                                .thenApplyAsync(
+                                        resumed -> {
+                                            commitOrder.onTold(
+                                                    asked.groupId(), OffsetMessages.partitionsIn(asked), caller);
+                                            return OffsetMessages.answerTo(asked, resumed);
+                                        },
+                                        thread))
                 .thenApply(answers -> new OffsetFetchResponse.Builder(answers)
                         .build(request.version())
                         .data());
+    }
+
+    private CompletableFuture<DescribedGroup> describe(String name, Caller caller) {
+        return MirrorMakerIds.movesGroups(caller.clientId)
+                ? describe(name)
+                        .thenCombine(offsetStore.store(TableNote.ofMovedGroup(name)), (described, _) -> described)
+                : describe(name);
     }
 
     private CompletableFuture<DescribedGroup> describe(String name) {

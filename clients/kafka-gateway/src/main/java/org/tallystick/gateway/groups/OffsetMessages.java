@@ -19,10 +19,10 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -33,8 +33,14 @@ import org.tallystick.ledger.roster.Names;
 final class OffsetMessages {
     private OffsetMessages() {}
 
-    /** @param offset may also be -2 for the start or -1 for none, which kafkajs commits */
-    record Commit(long offset, String note) {}
+    /**
+     * @param offset may also be -2 for the start or -1 for none, which kafkajs commits
+     * @param leaderEpoch of the record before it. Negative if the consumer does not say
+     */
+    record Commit(long offset, String note, int leaderEpoch) {}
+
+    /** Where a consumer goes on, with the epochs by which it can notice a later loss. */
+    record Resumed(Bookmarks bookmarks, Map<TopicPartition, Integer> leaderEpochs) {}
 
     static Map<TopicPartition, Commit> commitsIn(OffsetCommitRequestData request) {
         var commits = new HashMap<TopicPartition, Commit>();
@@ -49,7 +55,9 @@ final class OffsetMessages {
                     throw new InvalidRequestException("Partitions and offsets count from 0.");
                 }
                 Names.require(topic.name());
-                commits.put(new TopicPartition(topic.name(), commit.partitionIndex()), new Commit(offset, note));
+                commits.put(
+                        new TopicPartition(topic.name(), commit.partitionIndex()),
+                        new Commit(offset, note, commit.committedLeaderEpoch()));
             }
         }
         return commits;
@@ -82,10 +90,11 @@ final class OffsetMessages {
                         .toList();
     }
 
-    static OffsetFetchResponseGroup answerTo(OffsetFetchRequestGroup asked, Bookmarks saved) {
+    static OffsetFetchResponseGroup answerTo(OffsetFetchRequestGroup asked, Resumed resumed) {
         var wanted = new LinkedHashMap<String, List<Integer>>();
         if (asked.topics() == null) {
-            saved.byPartition()
+            resumed.bookmarks
+                    .byPartition()
                     .keySet()
                     .forEach(known -> wanted.computeIfAbsent(known.topic(), _ -> new ArrayList<>())
                             .add(known.partition()));
@@ -99,18 +108,19 @@ final class OffsetMessages {
                 .add(new OffsetFetchResponseTopics()
                         .setName(topic)
                         .setPartitions(indexes.stream()
-                                .map(index -> offsetOf(
-                                                index < 0
-                                                        ? null
-                                                        : saved.byPartition().get(new TopicPartition(topic, index)))
-                                        .setPartitionIndex(index))
+                                .map(index -> offsetOf(resumed, topic, index).setPartitionIndex(index))
                                 .toList())));
         return answer;
     }
 
-    private static OffsetFetchResponsePartitions offsetOf(@Nullable Bookmark bookmark) {
-        return new OffsetFetchResponsePartitions()
-                .setCommittedOffset(bookmark == null ? OffsetFetchResponse.INVALID_OFFSET : bookmark.nextOffset())
-                .setMetadata(bookmark == null ? "" : bookmark.note());
+    private static OffsetFetchResponsePartitions offsetOf(Resumed resumed, String topic, int index) {
+        Bookmark bookmark = index < 0 ? null : resumed.bookmarks.byPartition().get(new TopicPartition(topic, index));
+        var answer = new OffsetFetchResponsePartitions();
+        return bookmark == null
+                ? answer.setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET).setMetadata("")
+                : answer.setCommittedOffset(bookmark.nextOffset())
+                        .setMetadata(bookmark.note())
+                        .setCommittedLeaderEpoch(resumed.leaderEpochs.getOrDefault(
+                                new TopicPartition(topic, index), RecordBatch.NO_PARTITION_LEADER_EPOCH));
     }
 }

@@ -18,20 +18,29 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.CommitFacts;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.LagMeter;
 import org.tallystick.client.PositionStore;
+import org.tallystick.client.TableNote;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.fetch.LeaderEpochs;
+import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.groups.GroupCoordinator.Caller;
+import org.tallystick.gateway.groups.OffsetMessages.Commit;
+import org.tallystick.gateway.groups.OffsetMessages.Resumed;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.LastRecoveries;
 
 /** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */
 final class OffsetStore {
@@ -42,7 +51,7 @@ final class OffsetStore {
     private final Executor thread;
     private final List<TableWriter> tables;
     private final LastRecoveries recoveries;
-    private final GivenStarts given;
+    private final CheckedRecoveries checked = new CheckedRecoveries();
     private final DeletedTopics deleted;
 
     /** For each group that has commits under way, when all of those have ended. */
@@ -51,8 +60,7 @@ final class OffsetStore {
     OffsetStore(GatewayApp app, ServingClaim claim, Executor thread) {
         this.app = app;
         this.thread = thread;
-        this.recoveries = new LastRecoveries(app);
-        this.given = new GivenStarts(claim::isFirstHolder);
+        this.recoveries = app.recoveries();
         this.deleted = new DeletedTopics(app);
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))
@@ -79,18 +87,37 @@ final class OffsetStore {
     }
 
     /** Like {@link #read}, for a consumer that goes on in these partitions. It is given no offset by which it could skip records unawares. */
-    CompletableFuture<Bookmarks> resume(String group, List<TopicPartition> partitions) {
+    CompletableFuture<Resumed> resume(String group, List<TopicPartition> partitions, Caller caller) {
         return read(group)
                 .thenComposeAsync(
                         positions -> {
                             noteUseOf(group);
-                            return forConsumers(
-                                    partitions.isEmpty()
-                                            ? deleted.leaveOutOf(positions.bookmarks())
-                                            : new DoubtedOffsets(app, recoveries, given, group, positions)
-                                                    .resolve(partitions));
+                            return forConsumers(resolve(group, positions, partitions, caller));
                         },
                         thread);
+    }
+
+    private CompletableFuture<Resumed> resolve(
+            String group, GroupPositions positions, List<TopicPartition> partitions, Caller caller) {
+        var doubted = new DoubtedOffsets(app, checked, this::isCopy, group, positions, caller);
+        if (partitions.isEmpty()) {
+            return deleted.leaveOutOf(positions.bookmarks()).thenCompose(doubted::withoutLosses);
+        }
+        return doubted.resolve(partitions)
+                .thenComposeAsync(
+                        resumed -> tableOf(group).store(doubted.firstStarts()).thenApply(_ -> resumed), thread);
+    }
+
+    /** Any thread may call it. */
+    private CompletableFuture<Boolean> isCopy(String topic) {
+        var note = TableNote.ofCopiedTopic(topic);
+        return CompletableFuture.completedFuture(tables.get(note.tableIndex()))
+                .thenComposeAsync(TableWriter::read, thread)
+                .thenApply(table -> table.numberOf(note) > 0);
+    }
+
+    CompletableFuture<Void> store(TableNote note) {
+        return forConsumers(tables.get(note.tableIndex()).store(Map.of(note, 1)));
     }
 
     void noteUseOf(String group) {
@@ -101,76 +128,111 @@ final class OffsetStore {
         tables.forEach(TableWriter::renewIfDue);
     }
 
-    /**
-     * An empty bookmark clears its partition.
-     *
-     * @param isByAMember false for a reset, and for a consumer that assigns itself partitions
-     */
+    /** @param bookmarks what is to be stored of those commits. An empty one clears its partition */
     CompletableFuture<Void> commit(
-            String group, Map<TopicPartition, Optional<Bookmark>> bookmarks, boolean isByAMember) {
+            OffsetCommitRequestData request,
+            Map<TopicPartition, Optional<Bookmark>> bookmarks,
+            Map<TopicPartition, Commit> commits,
+            Caller caller) {
+        String group = request.groupId();
+        boolean isByAMember = request.generationIdOrMemberEpoch() >= 0;
         var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         CompletableFuture<GroupTable> table = tableOf(group).read();
+        CompletableFuture<?> ready = Futures.forEach(
+                commits.entrySet(),
+                commit -> recoveries
+                        .of(ReceiptTopics.partitionBehind(commit.getKey()))
+                        .thenCompose(last -> {
+                            lastRecoveries.put(commit.getKey(), last.number());
+                            long unchecked = isCheckedByItsConsumer(commit.getValue(), caller.software())
+                                    ? 0
+                                    : commit.getValue().offset();
+                            return isByAMember
+                                    ? table.thenCompose(stored -> requireNotLost(
+                                            group,
+                                            commit.getKey(),
+                                            caller.connection().number(),
+                                            stored,
+                                            unchecked,
+                                            last.number()))
+                                    : CompletableFuture.<Void>completedFuture(null);
+                        }));
         return change(
-                group,
-                Futures.forEach(
-                                bookmarks.keySet(),
-                                partition -> recoveries.of(partition).thenCompose(last -> {
-                                    lastRecoveries.put(partition, last.number());
-                                    return isByAMember
-                                            ? table.thenCompose(
-                                                    stored -> requireNotLost(group, partition, stored, last.number()))
-                                            : CompletableFuture.<Void>completedFuture(null);
-                                }))
-                        .thenApply(_ -> lastRecoveries),
-                before -> deleted.alsoClearing(bookmarks, before));
+                group, ready, before -> deleted.alsoClearing(bookmarks, before), (partition, stored, isSameOffset) -> {
+                    int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
+                    Commit commit = commits.get(partition);
+                    int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
+                    // A higher one is of another cluster, whose offsets have been copied.
+                    boolean hasEpoch = epoch >= 0 && epoch <= last;
+                    return new CommitFacts(
+                            hasEpoch
+                                    ? epoch
+                                    : checked.recoveryOfCommit(group, partition, stored.recovery(), isSameOffset, last),
+                            stored.firstPartitionCount(),
+                            hasEpoch);
+                });
     }
 
-    /** A member that has run through a loss goes on from an offset that it has in memory, past the new records below that. */
+    /** Early releases of librdkafka know no {@link LeaderEpochs}. */
+    private static boolean isCheckedByItsConsumer(Commit commit, ClientSoftware software) {
+        return LeaderEpochs.areCheckedBy(software) && (software == ClientSoftware.JAVA || commit.leaderEpoch() >= 0);
+    }
+
+    /**
+     * A member that has run through a loss goes on from an offset that it has in memory, past the new records below that.
+     *
+     * @param unchecked it may have been as far as this when the recovery came
+     */
     private CompletableFuture<Void> requireNotLost(
-            String group, TopicPartition partition, GroupTable table, int lastRecovery) {
+            String group,
+            TopicPartition partition,
+            long connection,
+            GroupTable table,
+            long unchecked,
+            int lastRecovery) {
         Bookmark stored = table.get(group).byPartition().get(partition);
         int recovery = table.factsOf(group, partition).recovery();
-        if (stored == null || recovery >= lastRecovery || given.readsLogOf(group, partition, lastRecovery)) {
+        if (stored == null
+                || recovery >= lastRecovery
+                || checked.readsLogOf(group, partition, connection, lastRecovery)) {
             return CompletableFuture.completedFuture(null);
         }
+        long reached = Math.max(stored.nextOffset(), unchecked);
         return recoveries
-                .keptUpTo(partition, stored.nextOffset(), recovery, lastRecovery)
+                .keptUpTo(ReceiptTopics.partitionBehind(partition), reached, recovery, lastRecovery)
                 .thenAccept(kept -> {
-                    if (kept < stored.nextOffset()) {
+                    if (kept < reached) {
                         throw Errors.ILLEGAL_GENERATION.exception(
-                                "A recovery has lost records that the group had read.");
+                                "A recovery may have lost records that the group had read.");
                     }
-                    given.onChecked(group, partition, lastRecovery);
+                    checked.onChecked(group, partition, connection, lastRecovery);
                 });
     }
 
     /** Clears all its offsets, and tells whether it had any. */
     CompletableFuture<Boolean> delete(String group) {
         var cleared = new HashMap<TopicPartition, Optional<Bookmark>>();
-        given.onDeleted(group);
-        return change(group, CompletableFuture.completedFuture(Map.of()), before -> {
-                    before.byPartition().keySet().forEach(partition -> cleared.put(partition, Optional.empty()));
-                    return cleared;
-                })
-                .thenApply(_ -> !cleared.isEmpty());
+        return change(
+                        group,
+                        CompletableFuture.completedFuture(null),
+                        before -> {
+                            before.byPartition()
+                                    .keySet()
+                                    .forEach(partition -> cleared.put(partition, Optional.empty()));
+                            return cleared;
+                        },
+                        (_, _, _) -> CommitFacts.NONE)
+                .thenCombine(forConsumers(tableOf(group).clearNotesOf(group)), (_, _) -> !cleared.isEmpty());
     }
 
     private CompletableFuture<Void> change(
             String group,
-            CompletableFuture<Map<TopicPartition, Integer>> lastRecoveries,
-            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
+            CompletableFuture<?> ready,
+            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
+            TableWriter.FactSource facts) {
         var fence = new ReaderFence(app.client(), group, tableOf(group).read());
         CompletableFuture<Void> stored = tableOf(group)
-                .commit(
-                        group,
-                        fence.before(changes).thenCombine(lastRecoveries, (saved, _) -> saved),
-                        changes,
-                        (partition, facts, isSameOffset) -> given.factsOf(
-                                group,
-                                partition,
-                                facts,
-                                isSameOffset,
-                                lastRecoveries.resultNow().getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY)))
+                .commit(group, fence.before(changes).thenCombine(ready, (saved, _) -> saved), changes, facts)
                 .thenCompose(_ -> fence.requireNotCrossed());
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);

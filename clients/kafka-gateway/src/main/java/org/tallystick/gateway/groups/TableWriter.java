@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
@@ -21,6 +22,7 @@ import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.PositionStore.StoredTable;
+import org.tallystick.client.TableNote;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientException;
@@ -45,6 +47,13 @@ final class TableWriter {
         CommitFacts of(TopicPartition partition, CommitFacts stored, boolean isSameOffset);
     }
 
+    /**
+     * @param ready the write waits for this
+     * @param edit takes the table and the certified time of its last write
+     */
+    private record Change(
+            CompletableFuture<?> ready, BiFunction<GroupTable, Long, GroupTable> edit, CompletableFuture<Void> done) {}
+
     /** @param changes by what the group has so far. An empty bookmark clears its partition */
     private record Commit(
             String group,
@@ -57,7 +66,7 @@ final class TableWriter {
     private final PositionStore store;
     private final ServingClaim claim;
     private final Executor thread;
-    private final List<Commit> waiting = new ArrayList<>();
+    private final List<Change> waiting = new ArrayList<>();
 
     /** The table's groups that have been in use since its last renewal. */
     private final Set<String> used = new HashSet<>();
@@ -165,9 +174,31 @@ final class TableWriter {
             Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
             FactSource facts) {
         var commit = new Commit(group, savedNatively, changes, facts, new CompletableFuture<>());
-        waiting.add(commit);
+        return enqueue(
+                new Change(savedNatively, (table, timeMillis) -> afterOrFail(commit, table, timeMillis), commit.done));
+    }
+
+    /** Completes once they are certified. One that the table has keeps its number, and costs no write. */
+    CompletableFuture<Void> store(Map<TableNote, Integer> notes) {
+        return read().thenComposeAsync(
+                        known -> notes.keySet().stream().allMatch(note -> known.numberOf(note) > 0)
+                                ? CompletableFuture.completedFuture(null)
+                                : edit((table, timeMillis) -> table.withNotes(notes, timeMillis)),
+                        thread);
+    }
+
+    CompletableFuture<Void> clearNotesOf(String group) {
+        return edit((table, _) -> table.withoutNotesOf(group));
+    }
+
+    private CompletableFuture<Void> edit(BiFunction<GroupTable, Long, GroupTable> edit) {
+        return enqueue(new Change(CompletableFuture.completedFuture(null), edit, new CompletableFuture<>()));
+    }
+
+    private CompletableFuture<Void> enqueue(Change change) {
+        waiting.add(change);
         writeWaiting();
-        return commit.done;
+        return change.done;
     }
 
     private void writeWaiting() {
@@ -175,17 +206,17 @@ final class TableWriter {
             return;
         }
         isWriting = true;
-        List<Commit> commits = List.copyOf(waiting);
+        List<Change> changes = List.copyOf(waiting);
         waiting.clear();
-        Futures.forEach(commits, commit -> commit.savedNatively.handle((_, _) -> commit))
+        Futures.forEach(changes, change -> change.ready.handle((_, _) -> change))
                 .thenCombine(held(), (_, last) -> last)
-                .thenComposeAsync(last -> write(last, commits), thread)
+                .thenComposeAsync(last -> write(last, changes), thread)
                 .whenCompleteAsync(
                         (_, error) -> {
-                            for (Commit commit : commits) {
+                            for (Change change : changes) {
                                 var _ = error == null
-                                        ? commit.done.complete(null)
-                                        : commit.done.completeExceptionally(error);
+                                        ? change.done.complete(null)
+                                        : change.done.completeExceptionally(error);
                             }
                             isWriting = false;
                             writeWaiting();
@@ -193,14 +224,14 @@ final class TableWriter {
                         thread);
     }
 
-    private CompletableFuture<Void> write(StoredTable last, List<Commit> commits) {
+    private CompletableFuture<Void> write(StoredTable last, List<Change> changes) {
         GroupTable table = last.table();
         if (isDue(last)) {
             table = table.withUseOf(used, last.timeMillis());
             used.clear();
         }
-        for (Commit commit : commits) {
-            table = afterOrFail(commit, table, last.timeMillis());
+        for (Change change : changes) {
+            table = change.edit.apply(table, last.timeMillis());
         }
         return (table.equals(last.table()) ? confirm(last) : store.write(last, table))
                 .handleAsync(

@@ -15,6 +15,7 @@ public final class Apis {
             Map.entry(ApiKeys.PRODUCE, 12),
             Map.entry(ApiKeys.FETCH, 12),
             Map.entry(ApiKeys.LIST_OFFSETS, 8),
+            Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
             Map.entry(ApiKeys.METADATA, 12),
             Map.entry(ApiKeys.OFFSET_COMMIT, 8),
             Map.entry(ApiKeys.OFFSET_FETCH, 8),

@@ -40,6 +40,7 @@ public final class GatewayApp {
     private final Set<String> reported = ConcurrentHashMap.newKeySet();
 
     private final KnownTopics topics;
+    private final LastRecoveries recoveries = new LastRecoveries(this);
 
     private final Map<Integer, QuorumContact> contactsByGroup = new ConcurrentHashMap<>();
 
@@ -135,6 +136,10 @@ public final class GatewayApp {
             }
             return found;
         });
+    }
+
+    public LastRecoveries recoveries() {
+        return recoveries;
     }
 
     public KnownTopics topics() {

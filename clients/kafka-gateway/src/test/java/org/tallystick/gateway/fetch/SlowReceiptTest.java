@@ -17,6 +17,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.Test;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.roster.AppId;
 
@@ -79,6 +80,7 @@ class SlowReceiptTest {
                                 new FetchPartition().setPartition(index).setPartitionMaxBytes(MAX_BYTES))
                         .toList());
         return handler.answer(
-                new FetchRequest(new FetchRequestData().setMaxBytes(MAX_BYTES).setTopics(List.of(topic)), (short) 12));
+                new FetchRequest(new FetchRequestData().setMaxBytes(MAX_BYTES).setTopics(List.of(topic)), (short) 12),
+                ClientSoftware.JAVA);
     }
 }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
-import org.tallystick.knownbugs.KnownBug;
 
 /** Kafka takes a connection's requests one after another, so whatever a consumer asks after a commit comes after that commit. */
 @SuppressWarnings("NullAway.Init")
@@ -115,19 +114,45 @@ class CommitUnderWayTest {
         }
     }
 
-    /** Nothing in them says that they are one consumer's. The position only goes back, so records are read again and none is skipped. */
+    /** kafkajs begins a connection with its request, so one that is held up as a whole looks like the newest. */
     @Test
-    void commitsFromOutsideTheGroupAreStoredInTheOrderOfTheirArrival() throws IOException {
+    void norDoesOneThatIsTheFirstToArriveOnItsConnection() throws IOException {
         var partition = new TopicPartition(gatewayRig.topic(1), 0);
-        try (var consumer = gatewayRig.consumer(group, "enable.auto.commit=false")) {
-            commitTwentyAndThenTenLate("", -1, partition.topic());
+        String name = group.substring("group.id=".length());
+        try (var consumer = consumer("by-hand");
+                var late = new RawKafkaClient(gatewayRig.port)) {
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(20)));
 
-            assertThat(consumer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(10));
+            late.sendCommit(name, partition.topic(), 10);
+            assertThat(late.receiveCommitOutcome()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            assertThat(consumer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(20));
+
+            late.sendCommit(name, partition.topic(), 10);
+            assertThat(late.receiveCommitOutcome())
+                    .as("if its client is there to try again")
+                    .isEqualTo(Errors.NONE);
         }
     }
 
     @Test
-    @KnownBug("NEW-KAFKA-80")
+    void aConsumerThatGoesOnFromAYoungerTwinsOffsetNeedsNoSecondTry() throws Exception {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        try (var older = consumer("twin");
+                var newer = consumer("twin")) {
+            older.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
+            newer.commitSync(Map.of(partition, new OffsetAndMetadata(2)));
+            older.committed(Set.of(partition));
+            var isConfirmed = new AtomicBoolean();
+
+            older.commitAsync(
+                    Map.of(partition, new OffsetAndMetadata(3)), (_, error) -> isConfirmed.set(error == null));
+
+            older.commitSync(Map.of());
+            assertThat(isConfirmed).isTrue();
+        }
+    }
+
+    @Test
     void aLateCommitFromOutsideTheGroupDoesNotUndoAConfirmedOne() throws IOException {
         var partition = new TopicPartition(gatewayRig.topic(1), 0);
         commitTwentyAndThenTenLate("", -1, partition.topic());

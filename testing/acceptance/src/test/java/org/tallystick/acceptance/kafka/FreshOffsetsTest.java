@@ -128,27 +128,56 @@ class FreshOffsetsTest {
     void norWhileItIsCutOffFromTheMembers() throws Exception {
         String topic = gatewayRig.topic(2);
         int port = GatewayRig.freePort();
-        Path profile = folder.resolve("far-behind-its-line.profile");
-        Path roster = folder.resolve("far-roster.json");
         try (var line = new NarrowLink(1 << 30);
-                var producer = gatewayRig.producer()) {
-            ClientProfile far = line.behind(ClientProfile.read(gatewayRig.newProfile(0, "far")));
-            RosterFile.write(roster, far.roster());
-            far.write(profile, roster);
-            try (var _ = gatewayRig.startGateway(port, profile).awaitOutput("ready:");
-                    var client = new RawKafkaClient(port)) {
-                GatewayRig.until("a fetch gave the end", () -> endOfSecondPartition(client, topic) == 0);
-                line.cut();
-                producer.send(new ProducerRecord<>(topic, 1, null, "unseen")).get();
+                var producer = gatewayRig.producer();
+                var _ = gatewayRig
+                        .startGateway(port, profileBehind(line, "far"))
+                        .awaitOutput("ready:");
+                var client = new RawKafkaClient(port)) {
+            GatewayRig.until("a fetch gave the end", () -> endOfSecondPartition(client, topic) == 0);
+            line.cut();
+            producer.send(new ProducerRecord<>(topic, 1, null, "unseen")).get();
 
-                for (int n = 0; n < 25; n++) {
-                    endOfSecondPartition(client, topic);
-                    Thread.sleep(200);
-                }
-
-                assertThat(endOfSecondPartition(client, topic)).as("the end").isNotZero();
+            for (int n = 0; n < 25; n++) {
+                endOfSecondPartition(client, topic);
+                Thread.sleep(200);
             }
+
+            assertThat(endOfSecondPartition(client, topic)).as("the end").isNotZero();
         }
+    }
+
+    /** The backlog fits what a gateway reads ahead, and takes minutes on that line. */
+    @Test
+    void norWhileItCatchesUp() throws Exception {
+        String topic = gatewayRig.topic(2);
+        int port = GatewayRig.freePort();
+        int backlog = 400;
+        try (var line = new NarrowLink(100_000);
+                var producer = gatewayRig.producer("linger.ms=0");
+                var _ = gatewayRig
+                        .startGateway(port, profileBehind(line, "slow"))
+                        .awaitOutput("ready:");
+                var client = new RawKafkaClient(port)) {
+            for (int n = 0; n < backlog; n++) {
+                producer.send(new ProducerRecord<>(topic, 1, null, "x".repeat(35_000)))
+                        .get();
+            }
+            GatewayRig.until("a fetch gave the end", () -> endOfSecondPartition(client, topic) == backlog);
+
+            producer.send(new ProducerRecord<>(topic, 1, null, "later")).get();
+
+            GatewayRig.until("a fetch gave the new end", () -> endOfSecondPartition(client, topic) == backlog + 1);
+        }
+    }
+
+    private static Path profileBehind(NarrowLink line, String app) throws Exception {
+        Path profile = folder.resolve(app + "-behind-its-line.profile");
+        Path roster = folder.resolve(app + "-roster.json");
+        ClientProfile far = line.behind(ClientProfile.read(gatewayRig.newProfile(0, app)));
+        RosterFile.write(roster, far.roster());
+        far.write(profile, roster);
+        return profile;
     }
 
     @Test

@@ -51,6 +51,9 @@ final class MirrorRun {
             IntConsumer send = n -> producer.send(
                     new ProducerRecord<>("orders", n % PARTITIONS, yesterdayMillis + n, "key " + n, "message " + n));
             IntStream.range(0, 300).forEach(send);
+            old.alterConsumerGroupOffsets("behind", Map.of(new TopicPartition("orders", 0), new OffsetAndMetadata(1)))
+                    .all()
+                    .get();
             stage.startJava(
                     "kafka",
                     "org.apache.kafka.connect.mirror.MirrorMaker",
@@ -92,6 +95,10 @@ final class MirrorRun {
                 GatewayRig.poll(moved, 1).forEach(record -> read.add(record.value()));
             }
             assertThat(read).doesNotContainAnyElementsOf(GatewayRig.messages(0, 600));
+        }
+        try (var behind = stage.rig.consumer(atGateways, "group.id=behind", "auto.offset.reset=latest")) {
+            behind.subscribe(List.of(COPY));
+            assertThat(GatewayRig.poll(behind, 900)).hasSize(900);
         }
     }
 

@@ -9,11 +9,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -85,7 +91,6 @@ class OffsetsAcrossGroupsTest {
         assertThat(resumed("ahead", 0)).as("once it has read the new records").isEqualTo(10);
     }
 
-    @KnownBug("NEW-GATEWAY-1")
     @Test
     void aConsumerThatRunsThroughTheLossAndReconnectsSkipsNothing() throws IOException {
         createTopicIn(1);
@@ -102,6 +107,75 @@ class OffsetsAcrossGroupsTest {
 
             assertThat(GatewayRig.poll(consumer, 1).getFirst().offset()).isEqualTo(5);
         }
+    }
+
+    @Test
+    void norDoesOneThatHasOnlyAskedForItsOffsetOrCommitsALostOneAfterwards() throws IOException {
+        var partition = new TopicPartition(TOPIC, 0);
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+
+        try (var idle = rig.consumer("group.id=idle", "enable.auto.commit=false");
+                var late = rig.consumer("group.id=late", "enable.auto.commit=false")) {
+            idle.commitSync(Map.of(partition, new OffsetAndMetadata(10, Optional.of(0), "")), GatewayRig.PATIENCE);
+            idle.assign(List.of(partition));
+            assertThat(idle.position(partition, GatewayRig.PATIENCE)).isEqualTo(10);
+            BackupsOfGroupOne.restoreAndRecover(rig);
+            publish(2);
+            rig.killAndRestartGateway();
+
+            assertThat(GatewayRig.poll(idle, 1).getFirst().offset()).isEqualTo(5);
+            publish(10);
+            late.commitSync(Map.of(partition, new OffsetAndMetadata(10, Optional.of(0), "")), GatewayRig.PATIENCE);
+            assertThat(resumed("late", 0)).isEqualTo(5);
+        }
+    }
+
+    /** Like kafkajs, aiokafka and kafka-python, this client checks no leader epoch. */
+    @KnownBug("NEW-GATEWAY-1")
+    @Test
+    void norDoesOneThatKnowsNoEpochs() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        assertThat(fetchWithoutEpochs(9).records().sizeInBytes()).isPositive();
+        BackupsOfGroupOne.restoreAndRecover(rig);
+        publish(12);
+
+        assertThat(fetchWithoutEpochs(10).errorCode()).isNotZero();
+    }
+
+    private PartitionData fetchWithoutEpochs(long offset) throws IOException {
+        var wanted = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1);
+        var request = new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(60_000)
+                .setTopics(List.of(new FetchTopic().setTopic(TOPIC).setPartitions(List.of(wanted))));
+        try (var client = new RawKafkaClient(rig.port)) {
+            return client.fetchFirstOf(request);
+        }
+    }
+
+    @Test
+    void aCommitAtAGatewayThatHasNeverHeardFromThePartitionsNodesIsSetBackToo() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        List<LocalNode> down = rig.exchange.local().nodes().stream()
+                .filter(node -> node.group() == 1)
+                .toList();
+        down.forEach(LocalNode::kill);
+        rig.killAndRestartGateway();
+        commit("billing", 10);
+        down.forEach(LocalNode::start);
+        BackupsOfGroupOne.restoreAndRecover(rig);
+        publish(12);
+
+        GatewayRig.until("the group was set back", () -> resumed("billing", 0) == 5);
     }
 
     @Test
@@ -123,7 +197,7 @@ class OffsetsAcrossGroupsTest {
 
     /** With this assignor, it keeps its partition and its offset when the gateway is replaced. */
     @Test
-    void aMemberThatRunsThroughALossIsSentBackToTheRecordsThatItHasPassed() throws IOException {
+    void aMemberThatRunsThroughALossIsSentBackToTheRecordsThatItHasPassed() throws Exception {
         createTopicIn(1);
         publish(5);
         BackupsOfGroupOne.backUp(rig);
@@ -139,6 +213,16 @@ class OffsetsAcrossGroupsTest {
             publish(12);
             rig.killAndRestartGateway();
 
+            try (Admin monitor = Admin.create(rig.settings())) {
+                assertThat(monitor.listConsumerGroupOffsets("running")
+                                .partitionsToOffsetAndMetadata()
+                                .get()
+                                .values())
+                        .map(OffsetAndMetadata::offset)
+                        .containsExactly(5L);
+            }
+            // A seek takes the epoch away by which it would notice the loss itself.
+            consumer.seek(new TopicPartition(TOPIC, 0), 10);
             var offsets = new TreeSet<Long>();
             for (int polls = 0; polls < 120 && offsets.size() < 12; polls++) {
                 consumer.poll(Duration.ofSeconds(1)).forEach(record -> offsets.add(record.offset()));

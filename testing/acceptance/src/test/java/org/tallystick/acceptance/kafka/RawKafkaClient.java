@@ -204,6 +204,10 @@ final class RawKafkaClient implements AutoCloseable {
                         .setPartitions(List.of(
                                 new FetchPartition().setPartition(partition).setPartitionMaxBytes(1 << 20),
                                 new FetchPartition().setPartition(other).setPartitionMaxBytes(1)))));
+        return fetchFirstOf(request);
+    }
+
+    FetchResponseData.PartitionData fetchFirstOf(FetchRequestData request) throws IOException {
         send(encode(request, FETCH_VERSION));
         var answer = (FetchResponse)
                 AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.FETCH, FETCH_VERSION, "", 1));

@@ -12,6 +12,8 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -19,6 +21,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +41,6 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
@@ -284,7 +286,6 @@ class ResumedOffsetsTest {
     }
 
     @Test
-    @KnownBug("OUT-7")
     void norIsOneThatBeginsThereTakenForOld() throws IOException {
         client.createTopic("other", 1).join();
 
@@ -303,6 +304,55 @@ class ResumedOffsetsTest {
             commit(ORDERS.topic());
             return resumedOffset(new TopicPartition(ORDERS.topic(), 1));
         }
+    }
+
+    /** The client IDs are those of MirrorMaker 4.4, which copies no offset for a group that is far behind. */
+    @Test
+    void aGroupThatMirrorMakerHasMovedReadsTheCopiesFromTheirStart() throws Exception {
+        var notCopied = new TopicPartition("native", 0);
+        client.createTopic(ORDERS.topic(), 1).join();
+        client.createTopic(notCopied.topic(), 1).join();
+        try (var _ = gatewayOf(profile);
+                var copier = new KafkaProducer<>(
+                        settingsOf("connector-producer-MirrorSourceConnector-0"),
+                        new StringSerializer(),
+                        new StringSerializer());
+                var admin = Admin.create(
+                        settingsOf("customs->exchange|MirrorCheckpointConnector-0|checkpoint-target-admin"))) {
+            copier.send(new ProducerRecord<>(ORDERS.topic(), "unread")).get();
+            assertThat(resumedOffset(ORDERS))
+                    .as("of a group that the old cluster does not have")
+                    .isEqualTo(-1);
+
+            admin.describeConsumerGroups(List.of(GROUP)).all().get();
+        }
+
+        try (var _ = gatewayOf(profile)) {
+            assertThat(resumedOffset(ORDERS)).isZero();
+            assertThat(resumedOffset(notCopied)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aGroupThatIsDeletedAndFoundedAgainAfterAGrowthIsNew() throws Exception {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile);
+                var admin = Admin.create(settingsOf("operator"))) {
+            resumedOffset(ORDERS);
+            assertThat(admin.listGroups().all().get()).isEmpty();
+            commit(ORDERS.topic());
+            admin.deleteConsumerGroups(List.of(GROUP)).all().get();
+            client.growTopic(ORDERS.topic(), 2).join();
+            admin.describeTopics(List.of(ORDERS.topic())).allTopicNames().get();
+            resumedOffset(ORDERS);
+            commit(ORDERS.topic());
+
+            assertThat(resumedOffset(new TopicPartition(ORDERS.topic(), 1))).isEqualTo(-1);
+        }
+    }
+
+    private Map<String, Object> settingsOf(String clientId) {
+        return Map.of("bootstrap.servers", "127.0.0.1:" + port, "client.id", clientId);
     }
 
     private void enact(Change change) {

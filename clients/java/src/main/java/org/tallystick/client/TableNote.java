@@ -1,0 +1,62 @@
+package org.tallystick.client;
+
+import java.util.HexFormat;
+import org.tallystick.ledger.crypto.MerkleTree;
+
+/**
+ * Names a number that the gateway keeps in a {@link GroupTable} for groups that may have no offset yet.
+ *
+ * <p>It is stored as a row without positions, whose count of saves is the number. Format level 2 carries such a row along, and takes it for
+ * no group.
+ */
+public record TableNote(Kind kind, String group, String topic) {
+    /** In one table. Beyond that the oldest makes way, since groups with throwaway names come in any number. */
+    static final int MAX_OF_A_KIND = 2048;
+
+    public enum Kind {
+        /** How many partitions the topic had when the group first asked for its offsets there. */
+        FIRST_START('s'),
+
+        /** The group comes from another Kafka cluster. */
+        MOVED_GROUP('m'),
+
+        /** The topic's records are copies from elsewhere. */
+        COPIED_TOPIC('c');
+
+        final String prefix;
+
+        Kind(char letter) {
+            this.prefix = "\0" + letter;
+        }
+
+        String prefixOf(String group) {
+            return prefix + hashOf(group);
+        }
+    }
+
+    public static TableNote ofFirstStart(String group, String topic) {
+        return new TableNote(Kind.FIRST_START, group, topic);
+    }
+
+    public static TableNote ofMovedGroup(String group) {
+        return new TableNote(Kind.MOVED_GROUP, group, "");
+    }
+
+    public static TableNote ofCopiedTopic(String topic) {
+        return new TableNote(Kind.COPIED_TOPIC, "", topic);
+    }
+
+    /** Which of the app's tables holds it. */
+    public int tableIndex() {
+        return GroupTable.indexOf(kind == Kind.COPIED_TOPIC ? topic : group);
+    }
+
+    String rowName() {
+        return kind.prefixOf(group) + hashOf(topic);
+    }
+
+    private static String hashOf(String name) {
+        return HexFormat.of()
+                .toHexDigits(MerkleTree.leafHash(out -> out.string(name)).a());
+    }
+}
