@@ -322,9 +322,10 @@ public final class ProduceHandler {
     /** P2: Kafka's Java client sends refused batches again in reverse. So those that no numbers keep in order get all of their time. */
     private CompletableFuture<Void> awaitQuorum(int group, IncomingBatch batch, Deadline deadline, GroupWaits waits) {
         QuorumCheck quorum = app.quorumOf(group, thread);
-        return batch.sender() == ClientSoftware.JAVA && !batch.isIdempotent()
+        CompletableFuture<Void> confirmed = batch.sender() == ClientSoftware.JAVA && !batch.isIdempotent()
                 ? quorum.confirmUnless(deadline::hasPassed)
-                : waits.unlessSilent(group, quorum.confirm(), QuorumCheck::notSent);
+                : quorum.confirm();
+        return waits.unlessSilent(group, confirmed, QuorumCheck::notSent);
     }
 
     private QuorumCheck quorumOf(Topic topic, int index) {

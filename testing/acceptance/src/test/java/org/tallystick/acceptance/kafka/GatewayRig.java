@@ -331,6 +331,14 @@ final class GatewayRig implements AutoCloseable {
         return TallyProcess.start(folder, Map.of("NODE_PATH", fetch("npm-package", "kafkajs@2.2.4")), command);
     }
 
+    static double retriesOf(KafkaProducer<?, ?> producer) {
+        return producer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("record-retry-total"))
+                .mapToDouble(metric -> (double) metric.metricValue())
+                .max()
+                .orElseThrow();
+    }
+
     /** One of Kafka's own command-line tools. */
     TallyProcess kafkaTool(String name, String arguments) {
         var command = new ArrayList<>(List.of(

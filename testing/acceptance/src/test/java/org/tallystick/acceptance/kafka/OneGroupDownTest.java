@@ -27,6 +27,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -67,10 +68,7 @@ class OneGroupDownTest {
                 int groupOfTheClaim = client.topic("customs.registers").join().groupOf(0);
                 int healthy = topic.groupOf(0) == groupOfTheClaim ? 0 : 1;
                 int down = 1 - healthy;
-                List<LocalNode> stopped = exchange.nodes().stream()
-                        .filter(node -> node.group() == topic.groupOf(down))
-                        .toList();
-                stopped.parallelStream().forEach(LocalNode::kill);
+                List<LocalNode> stopped = kill(exchange, topic.groupOf(down));
 
                 var sent = idempotent.send(new ProducerRecord<>(TOPIC, down, null, "sent"));
                 timed(
@@ -106,6 +104,51 @@ class OneGroupDownTest {
                         .containsExactlyInAnyOrder("before", "before", "first", "second", "third", "sent", "held back");
             }
         }
+    }
+
+    /** Kafka's Java client sends refused batches again in reverse, so only a producer that is never refused is sure of its order. */
+    @Test
+    @KnownBug("GW-701")
+    void aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown(@TempDir Path path) throws Exception {
+        ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
+        try (var exchange = new LocalExchange(folder, NodeInThisJvm::new)) {
+            exchange.startAll();
+            ClientProfile app = folder.issue(0, "desk");
+            try (var client = TallyClient.connect(app, ClientOptions.DEFAULT);
+                    var gateway = new Gateway(GatewayOptions.onLoopback(0, app));
+                    var plain = producerAt(gateway, false)) {
+                Topic topic = client.createTopic(new CreateTopic(TOPIC, 2, Retention.DEFAULT, false, 2, Access.OPEN))
+                        .join()
+                        .topic();
+                for (int index = 0; index < 2; index++) {
+                    plain.send(new ProducerRecord<>(TOPIC, index, null, "before"))
+                            .get();
+                }
+                int down = topic.groupOf(0) == 0 ? 1 : 0;
+                List<LocalNode> stopped = kill(exchange, topic.groupOf(down));
+                Thread.sleep(3_500);
+                for (int number = 0; number < 10; number++) {
+                    plain.send(new ProducerRecord<>(TOPIC, down, null, "pay " + number));
+                    Thread.sleep(500);
+                }
+                stopped.forEach(LocalNode::start);
+                plain.flush();
+
+                assertThat(GatewayRig.log(client, TOPIC))
+                        .map(Message::text)
+                        .filteredOn(text -> text.startsWith("pay"))
+                        .hasSize(10)
+                        .isSorted();
+                assertThat(GatewayRig.retriesOf(plain)).isZero();
+            }
+        }
+    }
+
+    private static List<LocalNode> kill(LocalExchange exchange, int group) {
+        List<LocalNode> nodes =
+                exchange.nodes().stream().filter(node -> node.group() == group).toList();
+        nodes.parallelStream().forEach(LocalNode::kill);
+        return nodes;
     }
 
     private static <T> T timed(String who, Callable<T> step) throws Exception {

@@ -129,10 +129,7 @@ class ProducersWithoutIdempotenceTest {
                     .map(Message::text)
                     .isEqualTo(payments);
             // An even number of retries would have restored the order by luck.
-            assertThat(producer.metrics().values())
-                    .filteredOn(metric -> metric.metricName().name().equals("record-retry-total"))
-                    .isNotEmpty()
-                    .allMatch(metric -> metric.metricValue().equals(0.0));
+            assertThat(GatewayRig.retriesOf(producer)).isZero();
         }
     }
 
