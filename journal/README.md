@@ -270,4 +270,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-the-gateways-fixes](testing-the-gateways-fixes.md) | The fixes of the gateway and the library at a7631cffa, with three finds. |
 | [testing-the-core-under-load](testing-the-core-under-load.md) | The nodes, the library and the commands at a7631cffa, with four recorded runs and nine finds. |
 | [testing-recoveries-from-stores](testing-recoveries-from-stores.md) | Recoveries, upgrades and cold history at a7631cffa, with eight finds. |
+| [testing-the-core-with-ten-members](testing-the-core-with-ten-members.md) | The core at 7e97db113, with recorded runs of up to ten members and two finds. |
+| [testing-kafkas-clients-through-a-loss](testing-kafkas-clients-through-a-loss.md) | The gateway at 7e97db113 with two groups of nodes, with six finds. |
+| [testing-both-upgrades-under-load](testing-both-upgrades-under-load.md) | The upgrades from both earlier releases to 7e97db113, with five finds. |
+| [what-the-tools-answer-in-doubt](what-the-tools-answer-in-doubt.md) | What each command, metric and answer of the gateway said at 7e97db113 when it could not know. |
+| [the-promise-check-with-seven-again](the-promise-check-with-seven-again.md) | The stories that had passed only with four members, and those that had been eased. |
 | [showing-the-open-bugs](showing-the-open-bugs.md) | Tests for open bugs, of which most had only been read, and one that did not repeat. |

@@ -640,6 +640,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-403](bug-ops-403.md) | OPS-403: a node whose store was empty was ready |
 | [bug-ops-405](bug-ops-405.md) | OPS-405: without its inventory, a recovery passed over topics in a store |
 | [bug-kb-26](bug-kb-26.md) | KB-26: two tests of trims passed without their guards |
+| [bug-kb-27](bug-kb-27.md) | KB-27: the planted bugs had not all been run since many changes |
 | [bug-ops-408](bug-ops-408.md) | OPS-408: a trim made a node forget a hole in its history |
 | [bug-kb-8](bug-kb-8.md) | KB-8: a rebuilt node forgot which keys were retired |
 | [bug-store-213](bug-store-213.md) | STORE-213: a shortened retention spared idle partitions |

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.faults.lies.Lie;
@@ -78,9 +79,16 @@ class ShunningTest extends SevenMemberStory {
                 .delay(140 * MILLISECOND, (from, to, _) -> from.member() == NORTH_PORT || to.member() == NORTH_PORT);
         liar(SHIPPING_LINE, Lie.FALSE_ACCUSATION);
         liar(INSURER, Lie.FALSE_ACCUSATION);
+        var honestAccusations = new ArrayList<Long>();
+        exchange.network().tap((from, message) -> {
+            if (from.isHonest() && message instanceof Heartbeat heartbeat) {
+                honestAccusations.add(heartbeat.opinion().accused());
+            }
+        });
 
         trade(7);
 
+        assertThat(honestAccusations).containsOnly(0L);
         assertHappened(Lie.FALSE_ACCUSATION);
         assertThat(exchange.count(Milestone.VIEW_CHANGE)).isZero();
     }

@@ -1,0 +1,1 @@
+# The promise check with seven members, again
