@@ -33,8 +33,15 @@ class GatewaySimulationTest {
         run(ReaderSimulation.class, seed);
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void norDoSubscribersThatShareATopicAndNoPartitionHasTwoOfThem(long seed) throws Throwable {
+        run(ReaderSimulation.Shared.class, seed);
+    }
+
     @Test
     void aSeedReplaysExactly() throws Throwable {
+    assertThat(run(ReaderSimulation.Shared.class, 0)).isEqualTo(run(ReaderSimulation.Shared.class, 0));
         assertThat(run(GatewaySimulation.class, 0)).isEqualTo(run(GatewaySimulation.class, 0));
     }
 

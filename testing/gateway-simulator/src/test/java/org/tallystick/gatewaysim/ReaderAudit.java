@@ -82,14 +82,19 @@ final class ReaderAudit {
     }
 
     void onSaved(Write save, Takeover own) {
-        save.onConfirmed();
         assertThat(takeovers)
                 .as("two owners of partition %d", save.partition)
                 .noneMatch(
                         other -> other.beganAtMicros > own.endedAtMicros && other.endedAtMicros < save.beganAtMicros);
-        assertThat(confirmed(resets, save.partition, save.beganAtMicros))
+        onSaved(save, own.endedAtMicros);
+}
+
+/** @param heldSinceMicros by then, the reader had taken the partition up */
+void onSaved(Write save, long heldSinceMicros) {
+save.onConfirmed();
+assertThat(confirmed(resets, save.partition, save.beganAtMicros))
                 .as("a save that undoes a reset of partition %d", save.partition)
-                .noneMatch(reset -> reset.beganAtMicros > own.endedAtMicros);
+                .noneMatch(reset -> reset.beganAtMicros > heldSinceMicros);
     }
 
     boolean hasSaved(int partition, long end) {

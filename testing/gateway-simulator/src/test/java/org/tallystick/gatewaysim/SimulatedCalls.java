@@ -1,5 +1,8 @@
 package org.tallystick.gatewaysim;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.security.SecureRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +53,49 @@ public final class SimulatedCalls {
     public static Thread startVirtualThread(Runnable task) {
         SimulatedThread.current().process.clientThread.execute(task);
         return Thread.currentThread();
+    }
+
+    public static void start(Thread thread) {
+        BlockingThread.start(thread);
+    }
+
+    public static void interrupt(Thread thread) {
+        BlockingThread.of(thread).ifPresent(BlockingThread::interrupt);
+    }
+
+    public static boolean interrupted() {
+        return BlockingThread.current().isInterrupted();
+    }
+
+    public static void parkNanos(long nanos) {
+        if (nanos > 0) {
+            BlockingThread.current().park(nanos);
+        }
+    }
+
+    public static void unpark(Thread thread) {
+        BlockingThread.of(thread).ifPresent(BlockingThread::unpark);
+    }
+
+    public static void sleep(TimeUnit unit, long time) throws InterruptedException {
+        BlockingThread.current().await(completeOnTimeout(new CompletableFuture<>(), true, time, unit));
+    }
+
+    public static <T> T get(CompletableFuture<T> future) throws InterruptedException, ExecutionException {
+        if (!future.isDone()) {
+            BlockingThread.current().await(future);
+        }
+        // Calls through the interface have no stand-in.
+        Future<T> done = future;
+        return done.get();
+    }
+
+    public static <T> CompletableFuture<T> completeAsync(CompletableFuture<T> future, Supplier<T> value) {
+        return future.completeAsync(value, new SimulatedThread(SimulatedThread.current().process));
+    }
+
+    public static double nextDouble(SecureRandom unused) {
+        return world().dice().nextDouble();
     }
 
     public static UUID randomUUID() {

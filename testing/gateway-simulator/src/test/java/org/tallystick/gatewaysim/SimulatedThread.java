@@ -64,10 +64,14 @@ public final class SimulatedThread extends AbstractExecutorService implements Sc
         } else if (process.isAlive) {
             isDue = false;
             for (int left = tasks.size(); left > 0; left--) {
-                ScopedValue.where(CURRENT, this).run(tasks.remove());
-            }
-        }
-    }
+                runNow(tasks.remove());
+}
+}
+}
+
+void runNow(Runnable task) {
+ScopedValue.where(CURRENT, this).run(task);
+}
 
     @Override
     public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {

@@ -1,5 +1,7 @@
 package org.tallystick.gatewaysim;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -33,7 +35,7 @@ final class SimulatingLoader extends ClassLoader {
     private static final ClassDesc STAND_INS = ClassDesc.of(SimulatedCalls.class.getName());
 
     private static final Set<ClassDesc> OWNERS = Stream.of(
-                    System.class, Thread.class, CompletableFuture.class, SecureRandom.class, UUID.class)
+                    System.class, Thread.class, CompletableFuture.class, SecureRandom.class, UUID.class, LockSupport.class, TimeUnit.class)
             .map(owner -> ClassDesc.of(owner.getName()))
             .collect(Collectors.toSet());
 
