@@ -8,6 +8,6 @@
 
 **Fix.** Homes count each app's registers apart. They refuse an app whose registers have reached its cap, and hold as much as the allowance has left. So it takes at most half of what the others leave. Holding registers to the cap itself would have stopped honest consumers, whose caps are chosen for their messages. No format changes.
 
-**Limit.** An app without a cap can still use all of its member's room, for registers as for messages.
+**Without a cap.** Such an app could still take all the room. It must now leave a seventh of what it holds, which costs a member's only app an eighth of the allowance. `SharesTest#soDoesOneWithoutACap` fails without that.
 
 **Test.** `SharesTest.aCappedAppLeavesItsMembersOtherAppsRoomInTheRegisters`.

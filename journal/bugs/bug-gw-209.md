@@ -6,6 +6,8 @@
 
 **Fix.** `TopicSafeguards` refuses both names.
 
-**Cost.** None. A native app can still create those topics on its own terms.
+**Native apps.** They could do the same. From level 3 on, an app's own command has no effect unless it has the usual retention and lists, and no encryption. `ThirdLevelTest#noAppChoosesTheTermsOfItsMembersRegisters` fails without that.
+
+**Cost.** Other terms take a proposal by the member's authority.
 
 **Test.** `TopicsAsToldTest.noClientChoosesTheTermsOfItsMembersRegisters`.

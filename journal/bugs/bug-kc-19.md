@@ -10,4 +10,7 @@
 
 **Tests.** `ResumedOffsetsTest#aRoutineChangeOfKeysNeitherStopsAGroupNorSendsItToTheStart`.
 
-**Cost.** One more type of change. The default must suspect a theft, since the other way skips messages. Voiding an authority key's credentials has no such option.
+**Cost.** One more type of change. The default must suspect a theft, since the other way skips messages. 
+
+**A voided issuer.** A routine rotation of the authority key ends by voiding the old one's credentials, which stopped groups at the positions of an app's earlier keys. The same word now covers that, if it is given after the voiding.
+An earlier one could be a thief's, who can vote with a stolen authority key. Such a thief could also have vouched for that very key, which no longer counts. `ResumedOffsetsTest#aVoidedIssuerStopsAGroupOnlyUntilItsAppsKeyIsVouchedForAfterwards` fails without the fix.

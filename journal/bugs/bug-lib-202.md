@@ -10,6 +10,6 @@
 
 **What remains.** All still take turns at one register, so sixteen can be too many for sites that are much further apart. A register for each seat would be unknown to subscribers of level 2.
 
-**Tests.** That of HIST-204 shows the first. No test here has distance between sites.
+**Tests.** That of HIST-204 shows the first. `DistantGroupTest` shows what remains, in simulated time.
 
 **Cost.** A large group is slower to notice a join.

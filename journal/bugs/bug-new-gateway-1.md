@@ -27,7 +27,8 @@ Metadata waits for no quorum, and gives the last recovery that the gateway has h
 On real processes, librdkafka 2.3 went back from offset 10 to 5, with `assign` and with `subscribe`. kafka-python 2.3 did not: it checks no epoch, and names its last record's in a fetch, so it is never fenced.
 
 A member of such a client is also refused a commit beyond what the recovery has kept, even if its stored offset is sound. That costs its group one rebalance after a recovery that lost nothing.
+Where a group has no offset, a note says in which recovery it began. A member's first commit is stored with that, so its next is refused (`#soIsOneWhoseGroupHadNoOffset`).
 
-**Still open** is a consumer that checks no epoch, and that assigns itself partitions or has no stored offset (`#norDoesOneThatKnowsNoEpochs`).
-For one that assigns itself partitions no gateway can mend that. Take a consumer that had read up to 10 on the lost branch, and one whose app seeks to 10 in the new log. Each opens a connection and sends the same bytes.
+**Still open** is a consumer that checks no epoch, and that assigns itself partitions or never commits (`#norDoesOneThatKnowsNoEpochs`).
+No gateway can mend that. Take a consumer that had read up to 10 on the lost branch, and one whose app seeks to 10 in the new log. Each opens a connection and sends the same bytes.
 An answer that stops or rewinds the first does so to the second too, for as long as that offset is kept, and the gateway cannot know how far the lost branch went.

@@ -8,7 +8,8 @@
 
 **Fix.** It saves once a second at most, and when it ends.
 
-**What remains.** Registers still grow with 30 days of saves, so enough readers, `--share`, or an app that saves after every poll can fill them. Saves cannot go to the brief registers, where a dead reader's last one would expire. The cure is for nodes to drop superseded writes, which is compaction.
+**What remains.** Registers still grow with 30 days of saves, so `--share`, or an app that saves after every poll, can use up its room. It [no longer stops other apps](bug-core-206.md). The cure is for nodes to drop superseded writes, which is compaction.
+Saves cannot go to the brief registers, where a dead reader's last one would expire. Nor can the library space them out: an app that awaits each save, as the guide's sample does, would read 500 messages a second at most, and could fall behind for good.
 
 **Tests.** `FencedReaderTest#theCommandSavesOnceASecondAndAtItsEnd`.
 

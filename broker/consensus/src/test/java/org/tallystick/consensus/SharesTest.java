@@ -147,13 +147,25 @@ class SharesTest {
         group.createPartitions(MEMBERS);
         group.enact(new SetLimit(Limit.RETAINED_BYTES, "", shareMib * Limits.MIB));
         String name = TopicCreationRules.registersOf(group.roster.memberName(BANK));
-        publish(group.newApp(BANK, "admin"), GOVERNANCE, 0, List.of(new CreateTopic(name, 1).encode()));
+        publish(
+                group.newApp(BANK, "admin"),
+                GOVERNANCE,
+                0,
+                List.of(new CreateTopic(name, 1)
+                        .ownedBy(group.roster.memberName(BANK))
+                        .encode()));
         group.runFor(5 * SECOND);
         return MEMBERS + 1;
     }
 
     private int mebibytesTakenIn(int partition) {
         return mebibytesTakenFrom("filler", partition);
+    }
+
+    private int mebibytesTakenFromThreeApps(int partition) {
+        return IntStream.range(0, 3)
+                .map(app -> mebibytesTakenFrom("app-" + app, partition))
+                .sum();
     }
 
     /** Under new keys. */
@@ -173,7 +185,7 @@ class SharesTest {
         int registers = createRegistersOfTheBank(3);
 
         assertThat(mebibytesTakenIn(1)).isEqualTo(3);
-        assertThat(mebibytesTakenIn(registers)).isEqualTo(32);
+        assertThat(mebibytesTakenFromThreeApps(registers)).isEqualTo(32);
         assertThat(witness.replica.status().leaderChanges()).isZero();
     }
 
@@ -181,7 +193,7 @@ class SharesTest {
     void registersAloneLeaveHalfOfTheShareToPublishers() {
         int registers = createRegistersOfTheBank(70);
 
-        assertThat(mebibytesTakenIn(registers)).isEqualTo(35);
+        assertThat(mebibytesTakenFromThreeApps(registers)).isEqualTo(35);
         assertThat(mebibytesTakenIn(1)).isEqualTo(35);
     }
 
@@ -198,7 +210,15 @@ class SharesTest {
                 List.of(group.proposal(motion).encode()));
 
         assertThat(mebibytesTakenFrom("debug", registers)).isEqualTo(16);
-        assertThat(mebibytesTakenFrom("reader", registers)).isEqualTo(16);
+        assertThat(mebibytesTakenFrom("reader", registers)).isEqualTo(14);
+    }
+
+    @Test
+    void soDoesOneWithoutACap() {
+        int registers = createRegistersOfTheBank(3);
+
+        assertThat(mebibytesTakenFrom("busy", registers)).isEqualTo(28);
+        assertThat(mebibytesTakenFrom("reader", registers)).isEqualTo(4);
     }
 
     private void capAlone(String app, long mebibytes) {

@@ -1,13 +1,17 @@
 package org.tallystick.client;
 
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.log.RowKey;
@@ -37,22 +41,38 @@ final class FormerKeys {
                 : client.governance().readProven(catalog -> revokedAmong(keys, app, catalog));
     }
 
-    /** Those that are revoked, unless their member has said that they were only replaced. */
-    static CompletableFuture<Set<Long>> suspectAmong(Set<Long> keys, TallyClient client) {
-        long name = RowKey.nameOf(client.app().member(), client.app().name());
+    /** Tells, of lists among these keys that have written a position, whether a thief may have had one of them. */
+    static CompletableFuture<Predicate<List<Long>>> suspicionAmong(Set<Long> keys, TallyClient client) {
         return keys.isEmpty()
-                ? CompletableFuture.completedFuture(Set.of())
-                : client.governance()
-                        .readProven(catalog -> revokedAmong(keys, client.app(), catalog).stream()
-                                .filter(key -> !catalog.publisherRules().isRevokedAsReplaced(name, key))
-                                .collect(Collectors.toSet()));
+                ? CompletableFuture.completedFuture(writers -> false)
+                : client.governance().readProven(catalog -> suspicionAmong(keys, client.app(), catalog));
+    }
+
+    /**
+     * A revoked key is suspect unless its member has said that it was only replaced. The thief of an authority key could have issued itself
+     * a key, and said the same of that. So beside a void issuer, each needs that word from after the voiding.
+     */
+    private static Predicate<List<Long>> suspicionAmong(Set<Long> keys, AppId app, Catalog catalog) {
+        SeatHistory seats = catalog.roster().seatHistory();
+        Set<Long> voidIssuers = hashesOf(seats.voidIssuersOf(app.member()));
+        var appKeys = new HashSet<>(keys);
+        appKeys.removeAll(hashesOf(seats.authoritiesOf(app.member())));
+        appKeys.removeAll(List.of(RowKey.signerOf(app.keys().signing()), FirstLevelChoice.LOWEST_OF_SEVERAL));
+        long name = RowKey.nameOf(app.member(), app.name());
+        var leaked = new HashSet<>(revokedAmong(appKeys, app, catalog));
+        leaked.removeIf(key -> catalog.publisherRules().isRevokedAsReplaced(name, key, 0));
+        var unvouched = new HashSet<>(appKeys);
+        unvouched.removeIf(key -> catalog.publisherRules().isRevokedAsReplaced(name, key, voidIssuers.size()));
+        return writers -> !Collections.disjoint(writers, leaked)
+                || (!Collections.disjoint(writers, voidIssuers) && !Collections.disjoint(writers, unvouched));
+    }
+
+    private static Set<Long> hashesOf(Collection<VerifyingKey> keys) {
+        return keys.stream().map(RowKey::signerOf).collect(Collectors.toSet());
     }
 
     private static Set<Long> revokedAmong(Set<Long> keys, AppId app, Catalog catalog) {
-        SeatHistory seats = catalog.roster().seatHistory();
-        var voidIssuers = new HashSet<Long>();
-        seats.authoritiesOf(app.member()).forEach(key -> voidIssuers.add(RowKey.signerOf(key)));
-        seats.issuersOf(app.member()).forEach(key -> voidIssuers.remove(RowKey.signerOf(key)));
+        Set<Long> voidIssuers = hashesOf(catalog.roster().seatHistory().voidIssuersOf(app.member()));
         long name = RowKey.nameOf(app.member(), app.name());
         return keys.stream()
                 .filter(key -> voidIssuers.contains(key)

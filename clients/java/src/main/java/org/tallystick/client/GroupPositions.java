@@ -305,7 +305,7 @@ public final class GroupPositions {
         Set<Long> keys = partitions.stream()
                 .flatMap(partition -> formerKeysOf(partition).stream())
                 .collect(Collectors.toSet());
-        return FormerKeys.suspectAmong(keys, client).thenApply(revoked -> {
+        return FormerKeys.suspicionAmong(keys, client).thenApply(isSuspect -> {
             var warnings = new ArrayList<PositionWarning>();
             if (committed.lostAtMillis() > 0 || saved.lostAtMillis() > 0) {
                 warnings.add(new PositionWarning(Reason.EXPIRED, withoutPosition(partitions)));
@@ -313,8 +313,7 @@ public final class GroupPositions {
             warnings.add(new PositionWarning(
                     Reason.REVOKED_KEY,
                     partitions.stream()
-                            .filter(partition ->
-                                    formerKeysOf(partition).stream().anyMatch(revoked::contains))
+                            .filter(partition -> isSuspect.test(formerKeysOf(partition)))
                             .toList()));
             warnings.removeIf(warning -> warning.partitions().isEmpty());
             return warnings;

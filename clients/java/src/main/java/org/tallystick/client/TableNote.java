@@ -14,7 +14,7 @@ public record TableNote(Kind kind, String group, String topic) {
     static final int MAX_OF_A_KIND = 2048;
 
     public enum Kind {
-        /** How many partitions the topic had when the group first asked for its offsets there. */
+        /** How things stood when the group first asked for its offsets in the topic. */
         FIRST_START('s'),
 
         /** The group comes from another Kafka cluster. */
@@ -34,8 +34,14 @@ public record TableNote(Kind kind, String group, String topic) {
         }
     }
 
+    /** Its number is the count of partitions. */
     public static TableNote ofFirstStart(String group, String topic) {
         return new TableNote(Kind.FIRST_START, group, topic);
+    }
+
+    /** Its number is one more than that of the last recovery which those nodes had had by then. */
+    public static TableNote ofFirstStartAt(String group, String topic, int groupOfNodes) {
+        return new TableNote(Kind.FIRST_START, group, topic + "@" + groupOfNodes);
     }
 
     public static TableNote ofMovedGroup(String group) {

@@ -1,12 +1,13 @@
 package org.tallystick.gatewaysim;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import org.tallystick.simulator.world.World;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.tallystick.simulator.world.World;
+
 /** Stands in for a thread of the product's that waits. It has a stack of its own, but runs only while the simulation waits for it. */
 final class BlockingThread {
     private static final ScopedValue<BlockingThread> CURRENT = ScopedValue.newInstance();
@@ -36,10 +37,13 @@ final class BlockingThread {
     }
 
     static void endAllIn(World world) {
-        BY_ORIGINAL.values().stream().filter(one -> one.thread.process.world.equals(world)).toList().forEach(one -> {
-            one.isInterrupted = true;
-            one.giveTurn();
-        });
+        BY_ORIGINAL.values().stream()
+                .filter(one -> one.thread.process.world.equals(world))
+                .toList()
+                .forEach(one -> {
+                    one.isInterrupted = true;
+                    one.giveTurn();
+                });
     }
 
     private void run(Thread original) {

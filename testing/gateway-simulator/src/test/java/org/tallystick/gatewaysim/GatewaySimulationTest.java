@@ -41,7 +41,7 @@ class GatewaySimulationTest {
 
     @Test
     void aSeedReplaysExactly() throws Throwable {
-    assertThat(run(ReaderSimulation.Shared.class, 0)).isEqualTo(run(ReaderSimulation.Shared.class, 0));
+        assertThat(run(ReaderSimulation.Shared.class, 0)).isEqualTo(run(ReaderSimulation.Shared.class, 0));
         assertThat(run(GatewaySimulation.class, 0)).isEqualTo(run(GatewaySimulation.class, 0));
     }
 

@@ -25,6 +25,17 @@ class ManyProducersTest extends GatewayStory {
         assertThat(log()).hasSize(6 * PRODUCERS).doesNotHaveDuplicates();
     }
 
+    void letShortLivedProducersComeAndGo() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+        int count = 40;
+        for (int producer = 0; producer < count; producer++) {
+            produce(gateway, batch(producer, 0, 0, "its only record"));
+        }
+
+        assertThat(writesOfRegisters()).as("writes that are kept for 30 days").isLessThan(count);
+    }
+
     private void letAllSend(SimulatedGateway gateway, int sequence) {
         IntStream.range(0, PRODUCERS)
                 .mapToObj(producer -> ask(gateway, batch(producer, 0, sequence, producer + "/" + sequence), 9))

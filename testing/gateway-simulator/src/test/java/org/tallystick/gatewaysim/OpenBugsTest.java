@@ -5,6 +5,18 @@ import org.tallystick.knownbugs.KnownBug;
 
 /** A mark cannot stand in a story's own class, whose tests {@link InTheSimulator} takes over first. */
 class OpenBugsTest {
+    @KnownBug("GW-207")
+    @Test
+    void shortLivedProducersDoNotEachLeaveALastingWrite() throws Exception {
+        InTheSimulator.run(ManyProducersTest.class, "letShortLivedProducersComeAndGo");
+    }
+
+    @KnownBug("LIB-202")
+    @Test
+    void sixteenSubscribersKeepTheirPartitionsWithMembersFarApart() throws Exception {
+        InTheSimulator.run(DistantGroupTest.class, "shareAmongSixteenWithMembersFarApart");
+    }
+
     @KnownBug("KC-2")
     @Test
     void aRetryThatComesTwoDaysAfterItsFirstTryWasTrimmedIsNotLoggedAgain() throws Exception {

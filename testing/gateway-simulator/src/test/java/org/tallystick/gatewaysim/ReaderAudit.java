@@ -87,12 +87,12 @@ final class ReaderAudit {
                 .noneMatch(
                         other -> other.beganAtMicros > own.endedAtMicros && other.endedAtMicros < save.beganAtMicros);
         onSaved(save, own.endedAtMicros);
-}
+    }
 
-/** @param heldSinceMicros by then, the reader had taken the partition up */
-void onSaved(Write save, long heldSinceMicros) {
-save.onConfirmed();
-assertThat(confirmed(resets, save.partition, save.beganAtMicros))
+    /** @param heldSinceMicros by then, the reader had taken the partition up */
+    void onSaved(Write save, long heldSinceMicros) {
+        save.onConfirmed();
+        assertThat(confirmed(resets, save.partition, save.beganAtMicros))
                 .as("a save that undoes a reset of partition %d", save.partition)
                 .noneMatch(reset -> reset.beganAtMicros > heldSinceMicros);
     }

@@ -32,27 +32,27 @@ import org.tallystick.simulator.world.World;
 public final class ReaderSimulation {
     private static final int MAX_SHARERS = 4;
 
-/** The same with a shared group. */
-public static final class Shared {
-private Shared() {}
+    /** The same with a shared group. */
+    public static final class Shared {
+        private Shared() {}
 
-public static long run(long seed, @Nullable Consumer<String> trace) {
-return runIn(new World(seed, trace), true);
-}
-}
+        public static long run(long seed, @Nullable Consumer<String> trace) {
+            return runIn(new World(seed, trace), true);
+        }
+    }
 
-private final GatewaySimulation simulation;
+    private final GatewaySimulation simulation;
     private final World world;
     private final Dice dice;
     private final ReaderAudit audit;
     private final List<SimulatedReader> readers = new ArrayList<>();
     private final List<SimulatedSharer> sharers = new ArrayList<>();
-private final boolean isShared;
-private int partitionCount = 1;
+    private final boolean isShared;
+    private int partitionCount = 1;
     private boolean isStormy = true;
 
     private ReaderSimulation(GatewaySimulation simulation, boolean isShared) {
-this.isShared = isShared;
+        this.isShared = isShared;
         this.simulation = simulation;
         this.world = simulation.world;
         this.dice = world.dice();
@@ -62,14 +62,14 @@ this.isShared = isShared;
     /** Returns the run's fingerprint. */
     public static long run(long seed, @Nullable Consumer<String> trace) {
         return runIn(new World(seed, trace), false);
-}
+    }
 
-private static long runIn(World world, boolean isShared) {
+    private static long runIn(World world, boolean isShared) {
         try (var clients = new SimulatedClients()) {
             new ReaderSimulation(new GatewaySimulation(world, clients), isShared).run();
-} finally {
-BlockingThread.endAllIn(world);
-}
+        } finally {
+            BlockingThread.endAllIn(world);
+        }
         return world.fingerprint();
     }
 
@@ -83,7 +83,8 @@ BlockingThread.endAllIn(world);
         // The group begins while the topic is empty, so it must get every message, although each reader would start at
         // the end.
         startReader();
-        exchange.runUntil(() -> readers.stream().anyMatch(SimulatedReader::hasResumed) || sharers.stream().anyMatch(SimulatedSharer::hasStarted));
+        exchange.runUntil(() -> readers.stream().anyMatch(SimulatedReader::hasResumed)
+                || sharers.stream().anyMatch(SimulatedSharer::hasStarted));
 
         var operator = new KafkaLinks(simulation, 0.1);
         List<SimulatedProducer> producers = IntStream.range(0, GatewaySimulation.PARTITIONS)
@@ -97,10 +98,10 @@ BlockingThread.endAllIn(world);
         inTheStorm(dice.anyScale(2 * World.SECOND, 10 * World.SECOND), () -> grow(operator));
         inTheStorm(dice.anyScale(2 * World.SECOND, 10 * World.SECOND), simulation::strike);
         if (isShared) {
-inTheStorm(25 * World.SECOND, this::freezeBeyondALease);
-exchange.runFor(40 * World.SECOND);
-}
-exchange.runFor(dice.nextLong(15 * World.SECOND, 30 * World.SECOND));
+            inTheStorm(25 * World.SECOND, this::freezeBeyondALease);
+            exchange.runFor(40 * World.SECOND);
+        }
+        exchange.runFor(dice.nextLong(15 * World.SECOND, 30 * World.SECOND));
         isStormy = false;
 
         exchange.runUntil(() -> producers.stream().allMatch(SimulatedProducer::isDone));
@@ -125,22 +126,22 @@ exchange.runFor(dice.nextLong(15 * World.SECOND, 30 * World.SECOND));
     private void startReader() {
         SimulatedGateway process = Objects.requireNonNull(simulation.gatewayAt(dice.oneOf(simulation.addresses)));
         if (!isShared) {
-process.clientThread.execute(() -> readers.add(new SimulatedReader(process, audit, Start.end())));
-return;
-}
-sharers.removeIf(sharer -> !sharer.isRunning());
-if (sharers.size() >= MAX_SHARERS) {
-dice.oneOf(sharers).leave();
-} else if (!process.isFrozen) {
-process.clientThread.execute(() -> sharers.add(new SimulatedSharer(process, audit, sharers)));
-}
-}
+            process.clientThread.execute(() -> readers.add(new SimulatedReader(process, audit, Start.end())));
+            return;
+        }
+        sharers.removeIf(sharer -> !sharer.isRunning());
+        if (sharers.size() >= MAX_SHARERS) {
+            dice.oneOf(sharers).leave();
+        } else if (!process.isFrozen) {
+            process.clientThread.execute(() -> sharers.add(new SimulatedSharer(process, audit, sharers)));
+        }
+    }
 
-private void freezeBeyondALease() {
-SimulatedGateway process = Objects.requireNonNull(simulation.gatewayAt(dice.oneOf(simulation.addresses)));
-process.isFrozen = true;
-world.after(dice.nextLong(8 * World.SECOND, 20 * World.SECOND), () -> process.isFrozen = false);
-}
+    private void freezeBeyondALease() {
+        SimulatedGateway process = Objects.requireNonNull(simulation.gatewayAt(dice.oneOf(simulation.addresses)));
+        process.isFrozen = true;
+        world.after(dice.nextLong(8 * World.SECOND, 20 * World.SECOND), () -> process.isFrozen = false);
+    }
 
     private void reset(KafkaLinks operator) {
         int partition = dice.nextInt(partitionCount);

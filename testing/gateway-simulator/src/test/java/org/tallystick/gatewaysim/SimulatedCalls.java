@@ -1,14 +1,14 @@
 package org.tallystick.gatewaysim;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import java.security.SecureRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.tallystick.simulator.world.World;
 
 /** What {@link SimulatingLoader} puts in place of the JDK's methods of the same names. A method's receiver comes first. */

@@ -1,19 +1,21 @@
 package org.tallystick.gatewaysim;
 
-import org.tallystick.client.model.Failure;
-import org.tallystick.client.model.Start;
-import java.util.Map;
-import org.tallystick.client.model.ClientException;
-import java.util.List;
-import java.util.concurrent.Future;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
 import org.tallystick.client.GroupSubscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
-import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Start;
 import org.tallystick.simulator.world.World;
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** One subscriber of a shared group. It shares the fate of a gateway's process, and ends when a poll says that it is fenced. */
 final class SimulatedSharer {
     private record Reached(Position position, long givenAtMicros) {}
@@ -48,11 +50,14 @@ final class SimulatedSharer {
     }
 
     private void repeat(long everyMicros, Runnable step) {
-        world.repeat(everyMicros, this::isRunning, () -> process.clientThread.execute(() -> {
-            if (isRunning()) {
-                step.run();
-            }
-        }));
+        world.repeat(
+                everyMicros,
+                this::isRunning,
+                () -> process.clientThread.execute(() -> {
+                    if (isRunning()) {
+                        step.run();
+                    }
+                }));
     }
 
     private void poll() {
@@ -83,6 +88,8 @@ final class SimulatedSharer {
     void leave() {
         hasEnded = true;
         process.clientThread.execute(share::close);
-        world.after(world.dice().anyScale(World.MILLISECOND, 10 * World.SECOND), () -> process.clientThread.execute(client::close));
+        world.after(
+                world.dice().anyScale(World.MILLISECOND, 10 * World.SECOND),
+                () -> process.clientThread.execute(client::close));
     }
 }

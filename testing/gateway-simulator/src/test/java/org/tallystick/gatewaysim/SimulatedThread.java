@@ -65,13 +65,13 @@ public final class SimulatedThread extends AbstractExecutorService implements Sc
             isDue = false;
             for (int left = tasks.size(); left > 0; left--) {
                 runNow(tasks.remove());
-}
-}
-}
+            }
+        }
+    }
 
-void runNow(Runnable task) {
-ScopedValue.where(CURRENT, this).run(task);
-}
+    void runNow(Runnable task) {
+        ScopedValue.where(CURRENT, this).run(task);
+    }
 
     @Override
     public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {

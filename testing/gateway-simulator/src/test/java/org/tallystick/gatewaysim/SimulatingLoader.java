@@ -1,7 +1,5 @@
 package org.tallystick.gatewaysim;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -22,6 +20,8 @@ import java.security.SecureRandom;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +35,13 @@ final class SimulatingLoader extends ClassLoader {
     private static final ClassDesc STAND_INS = ClassDesc.of(SimulatedCalls.class.getName());
 
     private static final Set<ClassDesc> OWNERS = Stream.of(
-                    System.class, Thread.class, CompletableFuture.class, SecureRandom.class, UUID.class, LockSupport.class, TimeUnit.class)
+                    System.class,
+                    Thread.class,
+                    CompletableFuture.class,
+                    SecureRandom.class,
+                    UUID.class,
+                    LockSupport.class,
+                    TimeUnit.class)
             .map(owner -> ClassDesc.of(owner.getName()))
             .collect(Collectors.toSet());
 

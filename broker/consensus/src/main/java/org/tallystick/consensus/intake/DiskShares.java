@@ -32,6 +32,8 @@ public final class DiskShares {
 
     private static final long LEAST_RESERVE_BYTES = 32L * Limits.MIB;
 
+    private static final int LEFT_TO_OTHER_APPS_DIVISOR = 7;
+
     private final long[] limitBytes;
     private boolean hasRegisterAllowance;
     private @Nullable Catalog catalog;
@@ -71,20 +73,21 @@ public final class DiskShares {
     /**
      * Whether its app has reached the cap that its own member has set. That protects no other member, so only homes enforce it. Its
      * registers count apart, so that it can still save positions, and may pass the cap while it leaves the other apps as much as it holds.
+     * An app without a cap must leave them a part of that.
      */
     boolean isOverItsAppsCap(Slice slice) {
         boolean isRegister = holdings.holdsRegisters(slice.partition());
         long app = slice.rowKey().name();
         long held = isRegister ? holdings.appRegisterBytes(app) : holdings.appBytes(app);
-        return held > 0
-                && catalog != null
-                && held
-                        >= catalog.rules()
-                                .bytesOf(
-                                        catalog.roster().memberName(memberOf(slice)),
-                                        slice.publisher().app().name())
-                && slice.partition() != Catalog.GOVERNANCE_PARTITION
-                && (!isRegister || held >= -excessOfRegisters(memberOf(slice)));
+        if (held == 0 || catalog == null || slice.partition() == Catalog.GOVERNANCE_PARTITION) {
+            return false;
+        }
+        String member = catalog.roster().memberName(memberOf(slice));
+        boolean isAtItsCap =
+                held >= catalog.rules().bytesOf(member, slice.publisher().app().name());
+        return isRegister
+                ? held / (isAtItsCap ? 1 : LEFT_TO_OTHER_APPS_DIVISOR) >= -excessOfRegisters(memberOf(slice))
+                : isAtItsCap;
     }
 
     boolean isAnyFull() {

@@ -84,6 +84,7 @@ final class DoubtedOffsets {
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
+                .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
                 .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
                 .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs));
     }
@@ -91,10 +92,10 @@ final class DoubtedOffsets {
     /** For tools, which would otherwise count the lag from a lost offset. */
     CompletableFuture<Resumed> withoutLosses(Bookmarks all) {
         return Futures.forEach(all.byPartition().keySet(), this::setBackIfLost)
-                .thenApply(_ -> new Resumed(all.with(starts), leaderEpochs));
+                .thenApply(_ -> new Resumed(all.with(starts), Map.of()));
     }
 
-    /** The counts of partitions in the topics in which {@link #resolve} has found the group to be new. */
+    /** What is to be noted where {@link #resolve} has found the group to be new. */
     Map<TableNote, Integer> firstStarts() {
         return firstStarts;
     }
@@ -125,6 +126,18 @@ final class DoubtedOffsets {
                         .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last))));
     }
 
+    /** Until its first commit, nothing else says of which log a consumer's offset is. */
+    private CompletableFuture<Void> noteRecoveryIfUnbegun(TopicPartition asked) {
+        TopicPartition partition = ReceiptTopics.partitionBehind(asked);
+        if (saved.byPartition().containsKey(asked) || !Names.isValid(partition.topic())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return unlessUnreadable(recoveries.of(partition).thenAccept(last -> {
+            firstStarts.put(TableNote.ofFirstStartAt(group, asked.topic(), last.group()), last.number() + 1);
+            onChecked(asked, last);
+        }));
+    }
+
     private void setBack(TopicPartition asked, long committed, long kept, LastRecoveries.Last last) {
         // Apps expect to get back just what they have committed. But while the gateway cannot rule a loss out, the
         // consumer must.
@@ -142,6 +155,10 @@ final class DoubtedOffsets {
                     kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
         }
+        onChecked(asked, last);
+    }
+
+    private void onChecked(TopicPartition asked, LastRecoveries.Last last) {
         if (last.number() > 0) {
             checked.onChecked(group, asked, caller.connection().number(), last.number());
         }

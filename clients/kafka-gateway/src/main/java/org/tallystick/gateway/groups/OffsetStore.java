@@ -138,27 +138,24 @@ final class OffsetStore {
         boolean isByAMember = request.generationIdOrMemberEpoch() >= 0;
         var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         CompletableFuture<GroupTable> table = tableOf(group).read();
+        var begunIn = new ConcurrentHashMap<TopicPartition, Integer>();
         CompletableFuture<?> ready = Futures.forEach(
                 commits.entrySet(),
                 commit -> recoveries
                         .of(ReceiptTopics.partitionBehind(commit.getKey()))
                         .thenCompose(last -> {
                             lastRecoveries.put(commit.getKey(), last.number());
-                            long unchecked = isCheckedByItsConsumer(commit.getValue(), caller.software())
-                                    ? 0
-                                    : commit.getValue().offset();
                             return isByAMember
-                                    ? table.thenCompose(stored -> requireNotLost(
-                                            group,
-                                            commit.getKey(),
-                                            caller.connection().number(),
-                                            stored,
-                                            unchecked,
-                                            last.number()))
+                                    ? table.thenCompose(
+                                            stored -> requireNotLost(group, commit, caller, stored, last, begunIn))
                                     : CompletableFuture.<Void>completedFuture(null);
                         }));
         return change(
                 group, ready, before -> deleted.alsoClearing(bookmarks, before), (partition, stored, isSameOffset) -> {
+                    Integer earlier = begunIn.get(partition);
+                    if (earlier != null) {
+                        return new CommitFacts(earlier, stored.firstPartitionCount(), false);
+                    }
                     int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
                     Commit commit = commits.get(partition);
                     int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
@@ -181,32 +178,48 @@ final class OffsetStore {
     /**
      * A member that has run through a loss goes on from an offset that it has in memory, past the new records below that.
      *
-     * @param unchecked it may have been as far as this when the recovery came
+     * @param begunIn if the group has no offset to be sent back to, this takes the recovery with which to store the commit. Its next is refused
      */
     private CompletableFuture<Void> requireNotLost(
             String group,
-            TopicPartition partition,
-            long connection,
+            Map.Entry<TopicPartition, Commit> commit,
+            Caller caller,
             GroupTable table,
-            long unchecked,
-            int lastRecovery) {
-        Bookmark stored = table.get(group).byPartition().get(partition);
-        int recovery = table.factsOf(group, partition).recovery();
-        if (stored == null
-                || recovery >= lastRecovery
-                || checked.readsLogOf(group, partition, connection, lastRecovery)) {
+            LastRecoveries.Last last,
+            Map<TopicPartition, Integer> begunIn) {
+        TopicPartition partition = commit.getKey();
+        long connection = caller.connection().number();
+        if (last.number() == 0 || checked.readsLogOf(group, partition, connection, last.number())) {
             return CompletableFuture.completedFuture(null);
         }
-        long reached = Math.max(stored.nextOffset(), unchecked);
+        Bookmark stored = table.get(group).byPartition().get(partition);
+        int recovery = stored == null
+                ? recoveryAtFirstStart(group, partition, table, last)
+                : table.factsOf(group, partition).recovery();
+        long offset = commit.getValue().offset();
+        long reached = stored == null
+                ? offset
+                : Math.max(
+                        stored.nextOffset(), isCheckedByItsConsumer(commit.getValue(), caller.software()) ? 0 : offset);
         return recoveries
-                .keptUpTo(ReceiptTopics.partitionBehind(partition), reached, recovery, lastRecovery)
+                .keptUpTo(ReceiptTopics.partitionBehind(partition), reached, recovery, last.number())
                 .thenAccept(kept -> {
-                    if (kept < reached) {
+                    if (kept >= reached) {
+                        checked.onChecked(group, partition, connection, last.number());
+                    } else if (stored == null) {
+                        begunIn.put(partition, recovery);
+                    } else {
                         throw Errors.ILLEGAL_GENERATION.exception(
                                 "A recovery may have lost records that the group had read.");
                     }
-                    checked.onChecked(group, partition, connection, lastRecovery);
                 });
+    }
+
+    /** The last recovery may have lost the note too. */
+    private static int recoveryAtFirstStart(
+            String group, TopicPartition partition, GroupTable table, LastRecoveries.Last last) {
+        long noted = table.numberOf(TableNote.ofFirstStartAt(group, partition.topic(), last.group()));
+        return (noted == 0 ? last.number() : (int) noted) - 1;
     }
 
     /** Clears all its offsets, and tells whether it had any. */

@@ -27,7 +27,7 @@ public final class LastRecoveries {
     }
 
     /** @param isConfirmed false if no quorum has answered just now. The number is then the last that it has heard of, and may be too low */
-    public record Last(int number, boolean isConfirmed) {}
+    public record Last(int group, int number, boolean isConfirmed) {}
 
     private final GatewayApp app;
     private final Map<Integer, OfGroup> byGroup = new HashMap<>();
@@ -52,7 +52,9 @@ public final class LastRecoveries {
                 .thenCompose(topic -> {
                     synchronized (this) {
                         OfGroup its = askIfDue(topic, partition.partition());
-                        return answer.apply(its).thenApply(isConfirmed -> new Last(numberOf(its), isConfirmed));
+                        return answer.apply(its)
+                                .thenApply(isConfirmed ->
+                                        new Last(topic.groupOf(partition.partition()), numberOf(its), isConfirmed));
                     }
                 });
     }

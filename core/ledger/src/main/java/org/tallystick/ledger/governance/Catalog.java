@@ -404,7 +404,12 @@ public final class Catalog implements EndedRows.Decisions {
 
     void revoke(Revoke revoke) {
         revocations.add(revoke, head.height());
-        publisherRules.add(revoke, seatOf(revoke.member()), head.height());
+        int seat = seatOf(revoke.member());
+        publisherRules.add(
+                revoke,
+                seat,
+                head.height(),
+                roster().seatHistory().voidIssuersOf(seat).size());
         shares.writeOff(revoke);
         revisedAtHeight = head.height();
     }

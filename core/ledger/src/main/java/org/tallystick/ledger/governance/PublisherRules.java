@@ -62,7 +62,8 @@ public final class PublisherRules {
         long lastHeight;
         long wholeNameAt = NEVER;
         final Map<Long, Long> bySigner = new HashMap<>();
-        final Map<Long, Boolean> isReplacedBySigner = new HashMap<>();
+        /** For each key that has been replaced, how many of its member's authority keys were void when that was said. */
+        final Map<Long, Integer> replaced = new HashMap<>();
 
         /** Runs of retired instances that do not overlap, by their first. */
         final NavigableMap<Long, Run> retired = new TreeMap<>();
@@ -127,10 +128,10 @@ public final class PublisherRules {
         return ofName == null ? NEVER : ofName.bySigner.getOrDefault(signer, NEVER);
     }
 
-    /** See {@link Revoke#isReplaced}. */
-    public boolean isRevokedAsReplaced(long name, long signer) {
+    /** See {@link Revoke#isReplaced}. That word counts only if so many of the member's authority keys were void when it was given. */
+    public boolean isRevokedAsReplaced(long name, long signer, int voidIssuers) {
         Endings ofName = byName.get(name);
-        return ofName != null && ofName.isReplacedBySigner.getOrDefault(signer, false);
+        return ofName != null && ofName.replaced.getOrDefault(signer, -1) >= voidIssuers;
     }
 
     /** The last height that ended any of the seat's IDs, or 0. */
@@ -225,13 +226,13 @@ public final class PublisherRules {
         budgets.computeIfAbsent(topic, any -> new TreeMap<>()).put(height, budget);
     }
 
-    void add(Revoke revoke, int member, long height) {
+    void add(Revoke revoke, int member, long height, int voidIssuers) {
         Endings endings = endingsOf(member, revoke.app(), height);
         if (revoke.key() == null) {
             endings.wholeNameAt = Math.min(endings.wholeNameAt, height);
         } else {
             endings.bySigner.putIfAbsent(RowKey.signerOf(revoke.key()), height);
-            endings.isReplacedBySigner.put(RowKey.signerOf(revoke.key()), revoke.isReplaced());
+            endings.replaced.put(RowKey.signerOf(revoke.key()), revoke.isReplaced() ? voidIssuers : -1);
         }
     }
 

@@ -51,6 +51,14 @@ public final class TopicCreationRules {
                         .anyMatch(topic -> topic.equals(command.name()) && command.equals(forRegisters(topic, owner)));
     }
 
+    private static boolean spoilsRegisters(CreateTopic command, String owner) {
+        CreateTopic usual = forRegisters(command.name(), owner);
+        return List.of(registersOf(owner), briefRegistersOf(owner)).contains(command.name())
+                && (command.isEncrypted()
+                        || !command.retention().equals(usual.retention())
+                        || !command.accessFor(owner).equals(usual.accessFor(owner)));
+    }
+
     /** Whether the topic is one of those two. */
     public static boolean holdsRegisters(Topic topic) {
         return topic.name().endsWith(REGISTERS) || topic.name().endsWith(BRIEF_REGISTERS);
@@ -80,6 +88,15 @@ public final class TopicCreationRules {
             return ChangeEffect.impossible(objection);
         }
         ChangeEffect changeEffect = forOwner(command, member, catalog);
+        if (changeEffect.objection() == null
+                && catalog.level() >= FormatLevel.THIRD
+                && spoilsRegisters(command, member)) {
+            return ChangeEffect.impossible(
+                    "all of " + member + "'s apps keep their registers there, so it must be for just those,"
+                            + " unencrypted, with a retention of "
+                            + Amounts.of(forRegisters(command.name(), member).retention())
+                            + ". Its authority can propose other terms");
+        }
         if (changeEffect.objection() != null || changeEffect.ownAffairOf() != null) {
             return changeEffect;
         }

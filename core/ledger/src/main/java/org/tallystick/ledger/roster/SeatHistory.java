@@ -192,6 +192,13 @@ public final class SeatHistory {
         return issuersIn(epoch(), member);
     }
 
+    /** The seat's authority keys whose credentials have been voided. */
+    public List<VerifyingKey> voidIssuersOf(int seat) {
+        return authoritiesOf(seat).stream()
+                .filter(key -> !issuersOf(seat).contains(key))
+                .toList();
+    }
+
     /** Those whose credentials counted in that epoch. All of them are keys of the member that then held the seat. */
     public List<VerifyingKey> issuersIn(int epoch, int member) {
         return authorities(member, epoch, false);

@@ -82,7 +82,8 @@ class NewcomersNamespaceTest {
     void nobodyCanTakeItsRegistersBeforeItIsProposed() {
         assertThat(log(THIEF, new CreateTopic(REGISTERS, 1))).hasSize(1);
         assertThat(log(THIEF, new CreateTopic("thief.branch.registers", 1))).hasSize(1);
-        assertThat(log(THIEF, new CreateTopic("thief.registers", 1))).isEmpty();
+        assertThat(log(THIEF, TopicCreationRules.forRegisters("thief.registers", "thief")))
+                .isEmpty();
     }
 
     @Test
@@ -151,7 +152,8 @@ class NewcomersNamespaceTest {
     @ParameterizedTest
     @ValueSource(strings = {"customs.registers", "customs.brief-registers"})
     void aPresentMembersRegistersCannotBeDeleted(String topic) {
-        assertThat(log(CUSTOMS, new CreateTopic(topic, 1))).isEmpty();
+        assertThat(log(CUSTOMS, TopicCreationRules.forRegisters(topic, "customs")))
+                .isEmpty();
 
         voteToDelete(topic);
 
@@ -160,7 +162,8 @@ class NewcomersNamespaceTest {
 
     @Test
     void thoseOfAMemberThatHasLeftCan() {
-        assertThat(log(LEAVER, new CreateTopic("fence.registers", 1))).isEmpty();
+        assertThat(log(LEAVER, TopicCreationRules.forRegisters("fence.registers", "fence")))
+                .isEmpty();
         Motion motion = propose("insurer");
         approve(motion);
         log(CUSTOMS, Enactment.of(catalog.decisions().on(motion.digest()).orElseThrow(), roster));

@@ -84,11 +84,11 @@ class PublisherRulesTest {
 
     @Test
     void revokingOneKeyEndsAllItsIdsAndNoneOfTheAppsNextKey() {
-        rules.add(new Revoke("bank", "desk", KEYS.signing()), 1, 10);
+        rules.add(new Revoke("bank", "desk", KEYS.signing()), 1, 10, 0);
         assertThat(endOf(DESK, 2, 5000)).isEqualTo(10);
         assertThat(endOf(new AppId(1, "desk", OTHER_KEYS), 2, 0)).isEqualTo(NEVER);
 
-        rules.add(new Revoke("bank", "desk", null), 1, 11);
+        rules.add(new Revoke("bank", "desk", null), 1, 11, 0);
         assertThat(endOf(DESK, 2, 0)).isEqualTo(10);
         assertThat(endOf(new AppId(1, "desk", OTHER_KEYS), 2, 0)).isEqualTo(11);
     }

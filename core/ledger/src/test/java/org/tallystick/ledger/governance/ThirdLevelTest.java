@@ -82,6 +82,18 @@ class ThirdLevelTest {
         assertThat(hasEffect(TopicCreationRules.forRegisters(name, "member0"))).isEqualTo(isMended);
     }
 
+    /** GW-209. */
+    @Test
+    void noAppChoosesTheTermsOfItsMembersRegisters() {
+        CreateTopic usual = TopicCreationRules.forRegisters(TopicCreationRules.briefRegistersOf("member0"), "member0");
+        AppSet itself = AppSet.of("member0/first");
+
+        assertThat(hasEffect(usual.with(new Access(itself, itself)))).isEqualTo(!isMended);
+        assertThat(hasEffect(new CreateTopic(TopicCreationRules.registersOf("member0"), 8, Retention.SHORTEST)
+                        .ownedBy("member0")))
+                .isEqualTo(!isMended);
+    }
+
     private boolean hasEffect(Encodable command) {
         return log.log(0, command).isEmpty();
     }

@@ -41,6 +41,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.NodeInThisJvm;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
@@ -303,6 +304,22 @@ class GroupSubscriberTest {
             pollUntil(() -> newcomer.partitionCount() == 1, () -> {}, newcomer);
 
             assertThat(newcomer.subscriber.partitions()).containsExactly(new TopicPartition("deserted", 0));
+        }
+    }
+
+    @Test
+    @KnownBug("KC-3")
+    void aLoneReaderAndASharedGroupOfOneNameDoNotBothGetAMessage() {
+        Topic topic = owner.createTopic("doubled", 1).join().topic();
+        try (var share = new Reader("doubled");
+                var lone = share.client.newSubscriber();
+                var saved = share.client.savedPositions("desk")) {
+            pollUntil(() -> share.partitionCount() == 1, () -> {}, share);
+            saved.resume(lone, topic, Start.end()).join();
+            publish("doubled", new ArrayList<>());
+
+            assertThat(List.of(lone.poll(Duration.ofSeconds(60)), share.subscriber.poll(Duration.ofSeconds(60))))
+                    .anyMatch(List::isEmpty);
         }
     }
 

@@ -52,6 +52,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -75,7 +76,12 @@ class LastingPositionsTest {
         exchange = LocalExchange.start(folder.resolve("exchange"), 4);
         briefRegisters = Register.topicOf(exchange.roster().memberName(FORGETFUL));
         newKeys(FORGETFUL, "admin")
-                .createTopic(briefRegisters, 1, new Retention(10_000, Retention.UNLIMITED))
+                .governance()
+                .propose(
+                        exchange.folder().authority(FORGETFUL),
+                        "for the test",
+                        new CreateTopic(briefRegisters, 1, new Retention(10_000, Retention.UNLIMITED))
+                                .ownedBy(exchange.roster().memberName(FORGETFUL)))
                 .join();
     }
 

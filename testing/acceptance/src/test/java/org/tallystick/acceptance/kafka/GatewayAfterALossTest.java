@@ -15,6 +15,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -142,7 +143,8 @@ class GatewayAfterALossTest {
             String address = "bootstrap.servers=127.0.0.1:" + port;
             String patience = "default.api.timeout.ms=" + GatewayRig.PATIENCE.toMillis();
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:");
-                    var consumer = gatewayRig.consumer(address, patience, "group.id=g", "enable.auto.commit=false");
+                    var consumer = gatewayRig.consumer(
+                            address, patience, "group.id=g", "enable.auto.commit=false", "auto.offset.reset=none");
                     Admin admin = Admin.create(gatewayRig.settings(address, patience))) {
                 for (String topic : topics) {
                     assertThat(send(topic, topic.equals(plain) ? NOT_IDEMPOTENT : 1, 0, 0, "kept"))
@@ -183,7 +185,7 @@ class GatewayAfterALossTest {
                 softly.assertAll();
 
                 assertThat(send(read, newProducer, 0, 1, "newer")).isEqualTo("2");
-                assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).hasMessageContaining("corrupt");
+                assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).isInstanceOf(LogTruncationException.class);
                 consumer.seek(partition, 1);
                 assertThat(GatewayRig.poll(consumer, 2))
                         .map(ConsumerRecord::value)

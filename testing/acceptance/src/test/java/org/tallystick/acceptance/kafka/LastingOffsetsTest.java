@@ -32,6 +32,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Revoke;
@@ -187,7 +188,12 @@ class LastingOffsetsTest {
         String registers = Register.topicOf(rig.exchange.roster().memberName(1));
         var inRegisters = new org.tallystick.client.model.TopicPartition(registers, 0);
         try (TallyClient client = connect(profile)) {
-            client.createTopic(registers, 1, new Retention(30_000, Retention.UNLIMITED))
+            client.governance()
+                    .propose(
+                            rig.exchange.authority(1),
+                            "for the test",
+                            new CreateTopic(registers, 1, new Retention(30_000, Retention.UNLIMITED))
+                                    .ownedBy(rig.exchange.roster().memberName(1)))
                     .join();
             client.createTopic("quiet", 1).join();
             try (var _ = gateway(profile);

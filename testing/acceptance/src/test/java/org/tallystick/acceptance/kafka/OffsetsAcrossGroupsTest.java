@@ -232,6 +232,35 @@ class OffsetsAcrossGroupsTest {
     }
 
     @Test
+    void soIsOneWhoseGroupHadNoOffset() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        try (var consumer = rig.consumer(
+                "group.id=running",
+                "auto.offset.reset=latest",
+                "enable.auto.commit=false",
+                "partition.assignment.strategy=org.apache.kafka.clients.consumer.CooperativeStickyAssignor")) {
+            consumer.subscribe(List.of(TOPIC));
+            GatewayRig.until(
+                    "it had joined",
+                    () -> consumer.poll(Duration.ofMillis(50)).isEmpty()
+                            && !consumer.assignment().isEmpty());
+            assertThat(consumer.position(new TopicPartition(TOPIC, 0))).isEqualTo(10);
+            BackupsOfGroupOne.restoreAndRecover(rig);
+            publish(12);
+            rig.killAndRestartGateway();
+
+            GatewayRig.until("it had the first new record", () -> {
+                consumer.commitAsync();
+                return consumer.poll(Duration.ofSeconds(1)).records(new TopicPartition(TOPIC, 0)).stream()
+                        .anyMatch(record -> record.offset() == 5);
+            });
+        }
+    }
+
+    @Test
     void aGroupsSubscriberReadsOnWhileItsSaveWaitsForOtherNodes() {
         createTopicIn(1);
         assertThat(rig.client.briefRegister("any").group().join()).isOne();

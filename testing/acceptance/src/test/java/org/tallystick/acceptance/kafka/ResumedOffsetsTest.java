@@ -1,14 +1,18 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -42,15 +46,21 @@ import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.node.local.LocalExchange;
 
 /** Which offset a consumer is given to go on from. */
@@ -355,15 +365,48 @@ class ResumedOffsetsTest {
         return Map.of("bootstrap.servers", "127.0.0.1:" + port, "client.id", clientId);
     }
 
-    private void enact(Change change) {
-        Decision opened = client.governance()
+    @Test
+    void aVoidedIssuerStopsAGroupOnlyUntilItsAppsKeyIsVouchedForAfterwards() {
+        client.createTopic(ORDERS.topic(), 1).join();
+        publish(2);
+        client.savedPositions(GROUP)
+                .save(Map.of(ORDERS, new Bookmark(1, null, "")))
+                .join();
+        String member = exchange.roster().memberName(0);
+        var replaced =
+                new Revoke(member, "desk", profile.credential().app().keys().signing(), true);
+        client = runtime.connect(exchange.folder().issue(1, "courier"), ClientOptions.DEFAULT);
+        client.governance()
+                .propose(exchange.folder().authority(0), "perhaps by a thief", replaced)
+                .join();
+        var second = SigningKey.generate(new SecureRandom());
+        Decision voiding = enact(
+                new ChangeSeat(new SeatChange(1, 0, new Member(member, second.verifyingKey()), false, List.of())));
+        Roster next = client.governance()
+                .enact(Enactment.of(voiding, client.roster()))
+                .join();
+        TallyClient renewed = runtime.connect(
+                ClientProfile.issue(next, 0, second, "desk"),
+                ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
+        Supplier<CompletableFuture<Void>> resume = () -> renewed.savedPositions(GROUP)
+                .resume(renewed.newSubscriber(), renewed.topic(ORDERS.topic()).join(), Start.end());
+        assertThatThrownBy(resume.get()::join).hasMessageContaining("Nothing was read");
+
+        renewed.governance().propose(second, "it was ours", replaced).join();
+
+        assertThat(resume.get()).succeedsWithin(GatewayRig.PATIENCE);
+    }
+
+    private Decision enact(Change change) {
+        Decision decision = client.governance()
                 .propose(exchange.folder().authority(0), "for the test", change)
                 .join();
         for (int member = 1; member < 3; member++) {
-            client.governance()
-                    .vote(exchange.folder().authority(member), opened.motion().digest(), true)
+            decision = client.governance()
+                    .vote(exchange.folder().authority(member), decision.motion().digest(), true)
                     .join();
         }
+        return decision;
     }
 
     private void commit(String topic) {
