@@ -9,3 +9,5 @@
 **Cost.** None. Still uncharged are an answer while it is built, the library's buffers and the tables of groups. The processor is not shared out, and names that are chosen for their hashes may be as slow to parse.
 
 **Test.** `KafkaConnectionTest`.
+
+What is left has a marked test there too.

@@ -9,3 +9,5 @@
 **Cost.** A client may try a gateway that is down. A Java producer can still try a frozen holder several times before it asks another, since no gateway can reach it then. The guide gives the setting against that.
 
 **Test.** `TopicsAsToldTest.aStandbyThatHasLongBeenFrozenIsListedForProducersAndNotForAdminClients`.
+
+What is left has a marked test in `GatewayHandoverTest`.

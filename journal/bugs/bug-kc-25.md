@@ -9,3 +9,5 @@
 **Cost.** None. Two parts remain. Each start of a gateway draws new IDs, which a budget that cannot grow may lack. And each name of a native group keeps an ID until that is retired.
 
 **Test.** `PublisherBudgetsTest`.
+
+What is left has a marked test in `RegisterBudgetsTest`. A successor cannot simply go on under its predecessor's IDs, since a batch under their next numbers may still be retried.

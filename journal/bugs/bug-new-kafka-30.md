@@ -25,3 +25,7 @@ A send that the app has begun meanwhile can overtake it, as kafkajs itself lets 
 **What followed.** The fix also caused [NEW-KAFKA-71](bug-new-kafka-71.md), which is fixed, and [NEW-KAFKA-73](bug-new-kafka-73.md), which is open.
 
 **How it ended.** The rules from pauses were deleted, so the double now follows every answer that is given up unnoticed. The producer goes on afterwards. `MovedRetriesTest#aRetryThatMovesAfterAnUnnoticedLossIsLoggedAgainAndNoLaterRecordIsLost` and `#oneThatStaysInItsPartitionIsLoggedOnce` hold what is promised.
+
+**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
+
+A topic of one partition has no marks for such records, so any lost answer doubles them if it grows before the retry. A mark for each request would end that case, for a second round trip. That has not been built.

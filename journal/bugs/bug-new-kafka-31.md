@@ -14,3 +14,5 @@ However many tries the gateway asks for, as many events look the same, and each 
 **Test.** `KafkajsRetryTest#norIsOneThatTheAppHasStampedWithThePresentTime`, which is marked as expected to fail.
 
 **How it ended.** `KafkajsRetryTest#oneThatTheAppHasStampedWithThePresentTimeIsAndTheLogKeepsTheFirstTimestamp` holds what is promised.
+
+**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).

@@ -10,3 +10,5 @@ The list is not turned at all for a connection that also sends keys to that topi
 With `retry.retries` well above the number of partitions the retry comes round.
 
 **Test.** `MovedRetriesTest#andTheyDoSoInFewerTriesThanATurnTakes`, which is marked as expected to fail.
+
+**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).

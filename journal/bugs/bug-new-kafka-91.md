@@ -28,3 +28,7 @@ An app that connects anew, and sends its last request's records to another parti
 So can a true retry that runs out of tries before it comes round, as in [NEW-KAFKA-60](bug-new-kafka-60.md).
 
 **How it ended.** The tests of [NEW-KAFKA-30](bug-new-kafka-30.md) run with keys too.
+
+Since the fix of [NEW-KAFKA-94](bug-new-kafka-94.md) a new gateway knows where the records went, which ends the third case.
+
+**Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).

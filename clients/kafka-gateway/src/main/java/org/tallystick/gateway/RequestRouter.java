@@ -1,5 +1,6 @@
 package org.tallystick.gateway;
 
+import org.tallystick.gateway.wire.MirrorMakerIds;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,6 @@ import org.tallystick.gateway.fetch.FetchHandler;
 import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.GroupCoordinator;
-import org.tallystick.gateway.groups.MirrorMakerIds;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
@@ -139,7 +139,7 @@ final class RequestRouter implements RequestHandler {
             case DescribeClusterRequest _ -> clusterFor(software, request).thenApply(shown -> shown.describe(app));
             case FindCoordinatorRequest find ->
                 clusterFor(software, request).thenApply(shown -> shown.coordinator(find));
-            case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
+            case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), clientId, create);
             case CreatePartitionsRequest grow -> PartitionAdmin.grow(app, grow);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> TopicAdmin.proposeDeletion(app, delete);

@@ -98,4 +98,14 @@ class RefusedRecordsTest extends GatewayStory {
                 .isEqualTo(Errors.NONE);
         return gateway;
     }
+
+    @Test
+    void mirrorMakerMustSayWhetherItCopiesAbortedTransactions() {
+        SimulatedGateway gateway = startWithACompactedTopic();
+        String onDefaults = setting("connector.class", "org.apache.kafka.connect.mirror.MirrorSourceConnector");
+        String decided = onDefaults.replace("}}", ",\"source.consumer.isolation.level\":\"read_committed\"}}");
+
+        assertThat(produce(gateway, plainBatch(onDefaults))).isEqualTo(Errors.POLICY_VIOLATION);
+        assertThat(produce(gateway, plainBatch(decided))).isEqualTo(Errors.NONE);
+    }
 }

@@ -242,4 +242,24 @@ class TopicsAsToldTest extends GatewayStory {
         grow(holder, 4);
         return standby;
     }
+
+    @Test
+    void aStandbyWhoseProbesHaveNotGotThroughDoesNotSendAClientBackToAFrozenHolder() {
+        SimulatedGateway holder = startGateway(0);
+        createTopic(holder, 1, Duration.ofDays(1));
+        holder.isBehindAFirewall = true;
+        SimulatedGateway standby = startGateway(1);
+        assertThat(leaderNamedBy(standby)).isEqualTo(holder.toString());
+pass(Duration.ofSeconds(3));
+
+        holder.isFrozen = true;
+        pass(Duration.ofSeconds(8));
+
+        assertThat(leaderNamedBy(standby)).isEqualTo(standby.toString());
+    }
+
+    private String leaderNamedBy(SimulatedGateway gateway) {
+        MetadataResponseData cluster = await(askAboutTheTopic(gateway));
+        return cluster.brokers().find(cluster.controllerId()).host();
+    }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.admin;
 
+import org.tallystick.gateway.wire.MirrorMakerIds;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.InvalidTopicException;
@@ -33,6 +35,14 @@ final class TopicSafeguards {
         return kept.isEncrypted() || settings.sayWhetherToEncrypt() || !app.hasItsMembersSecret()
                 ? CompletableFuture.completedFuture(kept)
                 : encryptIfItReadsSecrets(kept, app);
+    }
+
+    /** Kafka counts compressed bytes, so the old topic's limit could drop most of its copy. */
+    static void requireNoCopiedLimit(CreatableTopic asked, String clientId, GatewayApp app) {
+        if (MirrorMakerIds.createsCopies(clientId) && new TopicSettings(asked.configs(), app.policy().timestampLead()).limitBytes()) {
+            throw new InvalidConfigurationException("retention.bytes counts unpacked records here, so the copy could lose most of them."
+                    + " Add it to MirrorMaker's config.properties.exclude, or create the topic by hand.");
+        }
     }
 
     /** Frameworks copy what they read into changelogs and dead letters, whose topics they create before they have read anything. */

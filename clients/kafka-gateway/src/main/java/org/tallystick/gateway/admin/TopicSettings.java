@@ -153,7 +153,9 @@ final class TopicSettings {
                 mustEncrypt || askForEncryption());
     }
 
-    boolean sayWhoMayUseIt() {
+    boolean limitBytes() { return limit(TopicConfig.RETENTION_BYTES_CONFIG, Retention.UNLIMITED) < Retention.UNLIMITED; }
+
+boolean sayWhoMayUseIt() {
         return values.containsKey(PUBLISHERS) || values.containsKey(READERS);
     }
 

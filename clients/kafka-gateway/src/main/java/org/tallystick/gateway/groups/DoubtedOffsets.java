@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import org.tallystick.gateway.wire.MirrorMakerIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

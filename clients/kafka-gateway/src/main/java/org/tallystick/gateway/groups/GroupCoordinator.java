@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import org.tallystick.gateway.wire.MirrorMakerIds;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;

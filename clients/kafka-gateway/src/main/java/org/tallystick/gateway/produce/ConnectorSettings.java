@@ -42,7 +42,9 @@ final class ConnectorSettings {
             return;
         }
         for (Content record : records) {
-            settingsIn(record).forEach((name, value) -> {
+            Map<String, String> settings = settingsIn(record);
+requireAChoiceOfIsolation(settings);
+settings.forEach((name, value) -> {
                 if (policy.keepsSecretsFrom(topic) && holdsASecret(name, value)) {
                     throw new PolicyViolationException(
                             "The connector's setting " + name
@@ -51,6 +53,16 @@ final class ConnectorSettings {
                                     + "'. Take it from a file with config.providers, or keep the settings in an encrypted topic.");
                 }
             });
+        }
+    }
+
+    /** By default MirrorMaker copies aborted records too. They look like any others here, and stay in the log for good. */
+    private static void requireAChoiceOfIsolation(Map<String, String> settings) {
+        if (settings.getOrDefault("connector.class", "").endsWith("MirrorSourceConnector")
+                && !"false".equals(settings.get("enabled"))
+                && settings.keySet().stream().noneMatch(name -> name.endsWith("isolation.level"))) {
+            throw new PolicyViolationException("MirrorMaker would copy the records of aborted transactions."
+                    + " Give its consumer of the source cluster isolation.level=read_committed.");
         }
     }
 

@@ -234,9 +234,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     public CompletableFuture<Void> storeTries(ProducerState producer, SequenceRun run, byte[] mark) {
         long key = markOf(producer, run);
         return whenMarksAreKnown()
-                .thenCompose(_ -> hasNoMarks || !marks.hasSpareRoomFor(key)
-                        ? CompletableFuture.<Void>completedFuture(null)
-                        : marks.set(key, mark, claim.clock().latestMillis() + idle.toMillis()))
+                .thenCompose(_ -> setMarkIfPossible(key, mark))
                 .thenRun(() -> run.tries.onWritten(mark));
     }
 
@@ -348,7 +346,12 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     }
 
     @Override
-    public void removeMark(long key) {
+    public CompletableFuture<Void> setMarkIfPossible(long key, byte[] value) {
+ return hasNoMarks || !marks.hasSpareRoomFor(key) ? CompletableFuture.completedFuture(null) : setMark(key, value);
+}
+
+@Override
+public void removeMark(long key) {
         marks.remove(key);
     }
 

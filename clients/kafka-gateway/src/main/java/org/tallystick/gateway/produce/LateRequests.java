@@ -1,5 +1,9 @@
 package org.tallystick.gateway.produce;
 
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +19,15 @@ final class LateRequests {
     /** P8: a client that never asks for the partitions on this connection shows by its retries that it still uses it. */
     private static final long SUSPECT_MILLIS = 1000;
 
+    private static final int MAX_REFUSED_LAYOUTS = 64;
+
+    /**
+     * @param records a hash of the producer and its records without a key, whatever their partitions and timestamps
+     * @param layout a hash of which of them go to which partition
+     * @param stampMillis when the client sent the request, if its records tell
+     */
+    record Arrival(long producerId, long records, long layout, @Nullable Long stampMillis, long atMillis) {}
+
     /** A request that was taken, and its place among all those of the app. */
     private record Taken(long serial, @Nullable Long stampMillis) {}
 
@@ -29,23 +42,31 @@ final class LateRequests {
         private boolean isInUse;
 
         private @Nullable Suspicion suspicion;
+private final Set<Long> refusedLayouts = new HashSet<>();
 
         /**
          * kafkajs can have two connections, and go back to the older. It then asks for the partitions there after a refusal, which
          * ends the suspicion.
          *
-         * @param stampMillis when the client sent the request, if its records tell
          * @param listings how often the client has asked for partitions on this connection
          */
-        boolean mayBeLate(long producerId, @Nullable Long stampMillis, long arrivedAtMillis, long listings) {
+        boolean mayBeLate(Arrival next, long listings) {
+            boolean wasTakenBefore = takenRecords.contains(next.records);
+            // P4: a further late try would have other partitions. A client that has heard the refusal and does not ask sends the same.
+            boolean mayBeAFurtherTry = wasTakenBefore && !refusedLayouts.contains(next.layout) && refusedLayouts.size() < MAX_REFUSED_LAYOUTS;
             if (suspicion != null
-                    && (listings > suspicion.listings || arrivedAtMillis - suspicion.sinceMillis > SUSPECT_MILLIS)) {
+                    && (listings > suspicion.listings || (next.atMillis - suspicion.sinceMillis > SUSPECT_MILLIS && !mayBeAFurtherTry))) {
                 onUsedAfter(suspicion.serial);
                 suspicion = null;
+                refusedLayouts.clear();
             }
-            Taken latest = latestByProducer.get(producerId);
-            if (suspicion == null && latest != null && hasOvertaken(latest, stampMillis)) {
-                suspicion = new Suspicion(serial, arrivedAtMillis, listings);
+            Taken latest = latestByProducer.get(next.producerId);
+            boolean mayHaveOpenedLate = !isInUse && listings == 0 && wasTakenBefore;
+            if (suspicion == null && (mayHaveOpenedLate || (latest != null && hasOvertaken(latest, next.stampMillis)))) {
+                suspicion = new Suspicion(serial, next.atMillis, listings);
+            }
+            if (suspicion != null && mayBeAFurtherTry) {
+                refusedLayouts.add(next.layout);
             }
             return suspicion != null;
         }
@@ -58,10 +79,12 @@ final class LateRequests {
                             && stampMillis < latest.stampMillis);
         }
 
-        void onTaken(long producerId, @Nullable Long stampMillis) {
+        void onTaken(Arrival taken) {
+ takenRecords.addLast(taken.records);
+ if (takenRecords.size() > Marks.MAX_MARKS) { takenRecords.removeFirst(); }
             long next = serial + 1;
             serial = next;
-            latestByProducer.putLast(producerId, new Taken(next, stampMillis));
+            latestByProducer.putLast(taken.producerId, new Taken(next, taken.stampMillis));
             if (latestByProducer.size() > Marks.MAX_MARKS) {
                 latestByProducer.pollFirstEntry();
             }
@@ -80,7 +103,8 @@ final class LateRequests {
     }
 
     private final SequencedMap<Long, Taken> latestByProducer = new LinkedHashMap<>();
-    private volatile long serial;
+    private final SequencedSet<Long> takenRecords = new LinkedHashSet<>();
+private volatile long serial;
 
     Connection connect() {
         return new Connection();

@@ -9,8 +9,7 @@ import org.tallystick.gateway.claim.Marks;
  * P4: where those requests with keys went whose answers may have been lost. kafkajs asks the partitioner again at each try, and one of
  * the app's own need not go by the key.
  *
- * <p>An app has one, which only the claim's thread uses. Unlike the {@link Marks} it is not stored, as every request with a key would
- * then take two round trips.
+ * <p>An app has one, which only the claim's thread uses. One of the {@link Marks} tells the next gateway the same.
  */
 final class MovedKeys {
     /** P8: a partition that the app has named never changes, so its send must be taken within kafkajs's five retries. */
@@ -22,7 +21,7 @@ final class MovedKeys {
      */
     record Placing(long records, long layout, long atMillis) {}
 
-    private record Move(Placing from, long toLayout) {}
+    private record Move(Placing from, long toLayout, long version) {}
 
     private final SequencedMap<Long, Placing> unanswered = new LinkedHashMap<>();
     private final SequencedMap<Move, Integer> refusals = new LinkedHashMap<>();
@@ -33,8 +32,12 @@ final class MovedKeys {
         this.idleMillis = idle.toMillis();
     }
 
-    /** Whether the same records may be logged in other partitions, unless they have come to these too often to be a retry. */
-    boolean refuses(Placing next) {
+    /**
+     * Whether the same records may be logged in other partitions, unless they have come to these too often to be a retry.
+     *
+     * @param version only tries with the same one count together
+     */
+    boolean refuses(Placing next, long version) {
         while (!unanswered.isEmpty() && next.atMillis - unanswered.firstEntry().getValue().atMillis > idleMillis) {
             unanswered.pollFirstEntry();
         }
@@ -42,7 +45,7 @@ final class MovedKeys {
         if (earlier == null || earlier.layout == next.layout) {
             return false;
         }
-        int times = refusals.merge(new Move(earlier, next.layout), 1, Integer::sum);
+        int times = refusals.merge(new Move(earlier, next.layout, version), 1, Integer::sum);
         if (refusals.size() > Marks.MAX_MARKS) {
             refusals.pollFirstEntry();
         }
@@ -58,7 +61,12 @@ final class MovedKeys {
         return earlier != null;
     }
 
-    void onAnswered(Placing placing) {
-        unanswered.remove(placing.records, placing);
+    /** Takes one of an earlier gateway. */
+    void inherit(Placing placing) {
+        unanswered.putIfAbsent(placing.records, placing);
+    }
+
+    /** Returns false if a later request has taken its place. */
+    boolean onAnswered(Placing placing) { return unanswered.remove(placing.records, placing);
     }
 }

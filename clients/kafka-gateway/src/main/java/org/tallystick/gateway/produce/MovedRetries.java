@@ -1,5 +1,7 @@
 package org.tallystick.gateway.produce;
 
+import java.util.concurrent.Future;
+import java.util.Objects;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ import org.tallystick.ledger.log.Records;
  * <p>An app may well send the same records twice. So the mark goes at the connection's next request, unless something shows that the answer
  * was lost: it asked for a retry, it came too late, or the next request overtakes it or has its numbers. A pause shows nothing.
  *
- * <p>Records with a key move only under a partitioner of the app's own, and {@link MovedKeys} holds those back.
+ * <p>Records with a key move only after a growth or under a partitioner of the app's own, and {@link MovedKeys} holds those back.
  *
  * <p>This is one connection's part. Its thread begins and fills a {@link Request}, and the claim's does all else.
  */
@@ -92,7 +94,10 @@ public final class MovedRetries {
         /** Completes once it is certified. It is kept for as long as a producer may send a batch again. */
         CompletableFuture<Void> setMark(long key, byte[] value);
 
-        void removeMark(long key);
+        /** The same, but it completes at once if the app can have no marks, or has no room to spare. */
+CompletableFuture<Void> setMarkIfPossible(long key, byte[] value);
+
+void removeMark(long key);
 
         /** The producer's next batch in the partition is a new one, though its numbers are used. */
         void abandonNumbers(TopicPartition partition, NumberedBatch next);
@@ -119,7 +124,10 @@ public final class MovedRetries {
         /** Whether another send with the same keyed records may have yet to retry. */
         private boolean sharesPlacing;
 
-        private boolean hasMark;
+        /** A hash of the timestamps of its records with keys. */
+private long keyedStamps;
+
+private boolean hasMark;
 
         /** The very array that it has stored as its mark. A later request with the same records stores another. */
         private byte @Nullable [] storedMark;
@@ -174,6 +182,7 @@ public final class MovedRetries {
         /** Returns a hash of the batch's records with keys. */
         private long addKeyed(TopicPartition partition, IncomingBatch batch) {
             topicsWithKeys.add(partition.topic());
+keyedStamps += Objects.hashCode(batch.contents().getLast().timestampMillis());
             long sum = batch.contents().stream()
                     .filter(content -> content.key() != null)
                     .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
@@ -185,7 +194,11 @@ public final class MovedRetries {
             return sum;
         }
 
-        /** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */
+        private LateRequests.Arrival arrival() {
+ return new LateRequests.Arrival(producerId, key, deal.layout(), stampMillis, arrivedAtMillis);
+}
+
+/** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */
         private boolean leavesNoRetry() {
             boolean isUnsent = topics.stream().allMatch(CompletableFuture::isCompletedExceptionally);
             if (isUnsent) {
@@ -267,6 +280,9 @@ public final class MovedRetries {
     /** Whether the client has done what one that deals anew never does, such as to number on from a request without its answer. */
     private boolean keepsItsNumbers;
 
+/** Whether the client is known to choose a record's partition only once. */
+private volatile boolean keepsItsKeys;
+
     /** @param idle a batch that is sent again is recognised for this long */
     MovedRetries(
             Store store,
@@ -289,7 +305,12 @@ public final class MovedRetries {
         return partitionOrder;
     }
 
-    Request begin(int timeoutMillis) {
+    /** Python's two libraries begin it with their names, unless the app sets one. */
+void onClientId(String clientId) {
+ keepsItsKeys = clientId.startsWith("aiokafka-") || clientId.startsWith("kafka-python-");
+}
+
+Request begin(int timeoutMillis) {
         return new Request(timeoutMillis);
     }
 
@@ -303,9 +324,8 @@ public final class MovedRetries {
         if (before != null && !before.isSettled) {
             before.isOvertaken = true;
         }
-        CompletableFuture<Void> ready = request.deal.topics().isEmpty()
-                ? DONE
-                : CompletableFuture.allOf(request.topics.toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<Void> allowed = CompletableFuture.allOf(request.topics.toArray(CompletableFuture<?>[]::new));
+CompletableFuture<Void> ready = request.deal.topics().isEmpty() ? allowed.exceptionally(_ -> null) : allowed;
         order.then(() -> ready.thenComposeAsync(_ -> whenMarksAreKnownFor(request), thread)
                         .thenApplyAsync(_ -> admit(request), thread))
                 .thenCompose(stored -> stored)
@@ -328,9 +348,8 @@ public final class MovedRetries {
     }
 
     private CompletableFuture<Void> admit(Request request) {
-        if (last != null && last.keyed != null && last.leavesNoRetry()) {
-            movedKeys.onAnswered(last.keyed);
-        }
+        if (last != null && last.keyed != null && last.leavesNoRetry() && movedKeys.onAnswered(last.keyed)) { store.removeMark(last.keyed.records()); }
+if (request.keyed != null) { inheritPlacingOf(request.keyed); }
         if (last != null && last.isSettled && !last.hasFailed && !isLastNoted) {
             isLastNoted = true;
             abandonedNumbers.onAcknowledged(last.batches);
@@ -340,12 +359,12 @@ public final class MovedRetries {
                         request.producerId, request.topicsWithKeys, request.keyed, partitionOrder.listings())) {
             return CompletableFuture.failedFuture(new AskedOnce());
         }
-        if (request.keyed != null && !keepsItsNumbers && movedKeys.refuses(request.keyed)) {
+        if (request.keyed != null && !keepsItsNumbers && movedKeys.refuses(request.keyed, versionOf(request))) {
             return CompletableFuture.failedFuture(mayBeElsewhere());
         }
         boolean mayBeLate = canMove(request)
                 && lateRequests.mayBeLate(
-                        request.producerId, request.stampMillis, request.arrivedAtMillis, partitionOrder.listings());
+                        request.arrival(), partitionOrder.listings());
         // P4: its retry may have come and gone on another connection. If that has left a mark, the mark decides.
         if (mayBeLate && store.mark(request.key) == null) {
             return CompletableFuture.failedFuture(new AskedOnce());
@@ -359,10 +378,7 @@ public final class MovedRetries {
             }
             removeMarksNumberedOnFrom(request);
         }
-        if (!canMove(request)) {
-            take(request);
-            return DONE;
-        }
+        if (!canMove(request)) { return take(request); }
         long nowMillis = clockMillis.getAsLong();
         Mark mark = Mark.decode(store.mark(request.key));
         if (mark != null && mark.refusedSinceMillis > 0 && nowMillis - mark.refusedSinceMillis > maxRefusedMillis) {
@@ -373,10 +389,7 @@ public final class MovedRetries {
                             + " not logged again. Give records a key or a partition, and restart the producer."));
         }
         if (mark != null && mark.layout != request.deal.layout()) {
-            if (hasComeBackUnchanged(request)) {
-                take(request);
-                return DONE;
-            }
+            if (hasComeBackUnchanged(request)) { return take(request); }
             // Sends that take turns would each be led to the other's partitions for ever.
             Map<String, Integer> turns = mark.refusedSinceMillis == 0 || followsItself
                     ? partitionOrder.turnsTo(request.deal, mark.layout)
@@ -408,21 +421,35 @@ public final class MovedRetries {
         return firstAtMillis != null && firstAtMillis < request.arrivedAtMillis;
     }
 
+    /**
+     * P4: after a growth a key's retry never comes round, however often it is refused. So only tries that are unchanged count. kafkajs
+     * asks for the partitions between two, and stamps them anew.
+     */
+    private long versionOf(Request request) {
+        boolean mayHaveGrown = request.topics.stream()
+                .anyMatch(topic -> topic.state() == Future.State.SUCCESS &&  topic.resultNow().placements().size() > 1);
+        return mayHaveGrown ? hashOf(out -> out.i64(request.keyedStamps).i64(partitionOrder.listings())) : 0;
+    }
+
     private CompletableFuture<Void> setMark(Request request, Mark mark) {
         byte[] value = mark.encode();
         CompletableFuture<Void> stored = store.setMark(request.key, value);
         request.storedMark = value;
         request.hasMark = true;
-        lateRequests.onTaken(request.producerId, request.stampMillis);
+        lateRequests.onTaken(request.arrival());
         // P4: the mark is now this request's, so the answer to an earlier one with the same records must not remove it.
         forgetBatchesOf(request.key);
         request.batches.forEach(
                 (partition, batch) -> marked.put(partition, new MarkedBatch(request.key, batch.firstSequence())));
-        take(request);
-        return stored;
-    }
+        return CompletableFuture.allOf(stored, take(request)); }
 
-    private void take(Request request) {
+private void inheritPlacingOf(MovedKeys.Placing next) {
+ Mark mark = Mark.decode(store.mark(next.records()));
+ if (mark != null) { movedKeys.inherit(new MovedKeys.Placing(next.records(), mark.layout, next.atMillis())); }
+}
+
+/** Completes once the next gateway would know where its records with keys go. */
+private CompletableFuture<Void> take(Request request) {
         last = request;
         isLastNoted = false;
         request.batches.forEach((partition, batch) -> {
@@ -430,7 +457,9 @@ public final class MovedRetries {
                 store.abandonNumbers(partition, batch);
             }
         });
-        request.sharesPlacing = request.keyed != null && !keepsItsNumbers && movedKeys.onSent(request.keyed);
+        if (request.keyed == null || keepsItsNumbers || keepsItsKeys) { return DONE; }
+request.sharesPlacing = movedKeys.onSent(request.keyed);
+return store.setMarkIfPossible(request.keyed.records(), new Mark(request.keyed.layout(), 0).encode());
     }
 
     private static ApiException mayBeElsewhere() {

@@ -165,7 +165,8 @@ public final class ProduceHandler {
             if (Math.abs(request.acks()) > 1) {
                 return CompletableFuture.failedFuture(new InvalidRequiredAcksException("acks is 0, 1 or all."));
             }
-            var call = new Call(
+            movedRetries.onClientId(clientId);
+var call = new Call(
                     software,
                     clientId,
                     Deadline.of(request, beganAtNanos),

@@ -486,7 +486,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     /** Its timestamps are the app's own, so it looks like a record that the app sends again on a new connection. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void oneWhoseTimestampsDoNotShowThatIsLoggedAgainOnlyIfItsRetryHasMoved(boolean moves) {
+    void norIsOneWhoseTimestampsDoNotShowThat(boolean moves) {
         delayMillis = IDLE.toMillis();
         var first = deal(List.of("a"));
         acknowledge(moves ? deal(List.of("a")) : first);
@@ -497,19 +497,33 @@ class MovedRetriesTest implements MovedRetries.Store {
         attempt(first);
 
         assertThat(log.values())
-                .containsExactlyInAnyOrderElementsOf(moves ? List.of("a", "b", "a") : List.of("a", "b"));
+                .containsExactlyInAnyOrder("a", "b");
     }
 
     @Test
+    void lateTriesWithTheAppsOwnTimestampsAreNotLoggedBesideTheirMovedRetry() {
+        assertThatLateTriesAreNotLogged(List.of(deal(List.of("a")), deal(List.of("a"))));
+    }
+
+    /** The gateway sees what it sees of aiokafka, when that repeats a record on a new connection and is refused once. */
+    @Test
     @KnownBug("NEW-KAFKA-92")
-    void aLateTryWithTheAppsOwnTimestampsIsNotLoggedBesideItsMovedRetry() {
+    void norAreTwoThatWentToTheSamePartition() {
+        var layout = deal(List.of("a"));
+
+        assertThatLateTriesAreNotLogged(List.of(layout, layout));
+    }
+
+    private void assertThatLateTriesAreNotLogged(List<Map<Integer, List<String>>> tries) {
         delayMillis = IDLE.toMillis();
-        var first = deal(List.of("a"));
         send(List.of("a"));
         send(List.of("b"));
 
         connection = connect();
-        attempt(first);
+        for (var layout : tries) {
+            attempt(layout);
+            nowMillis += 2_000;
+        }
 
         assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
     }
@@ -581,8 +595,7 @@ class MovedRetriesTest implements MovedRetries.Store {
         pingSlowly();
 
         assertThat(log).hasSize(20);
-        assertThat(refusals).isZero();
-        assertThat(marks).isEmpty();
+        assertThat(refusals).isZero(); assertThat(marks).hasSize(1);
     }
 
     @Test
@@ -754,7 +767,10 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     @Override
-    public void removeMark(long key) {
+    public CompletableFuture<Void> setMarkIfPossible(long key, byte[] value) { return setMark(key, value); }
+
+@Override
+public void removeMark(long key) {
         marks.remove(key);
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.kafka;
 
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,16 @@ class AppsOfAGatewayTest {
             assertThatThrownBy(() -> create(admin, "earlier", Map.of())).hasCauseInstanceOf(TopicExistsException.class);
             create(admin, "plain", Map.of("tallystick.encrypted", "false"));
             assertThat(rig.client.topic("plain").join().isEncrypted()).isFalse();
+        }
+    }
+
+    @Test
+    void mirrorMakerDoesNotCopyALimitThatCountsCompressedBytes() throws Exception {
+        try (var admin = Admin.create(rig.settings("client.id=old->exchange|MirrorSourceConnector|replication-target-admin"))) {
+            assertThatThrownBy(() -> create(admin, "copy", Map.of("retention.bytes", "8388608")))
+                    .hasCauseInstanceOf(InvalidConfigurationException.class);
+
+            create(admin, "copy", Map.of("retention.bytes", "-1"));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.kafka;
 
+import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -137,6 +138,25 @@ class GatewayHandoverTest {
                                 .get()
                                 .offset())
                         .isOne();
+            }
+        }
+    }
+
+    /** It has no connection to the standby, and its question for the leader times out too. It connects again before it asks again. */
+    @KnownBug("KC-18")
+    @Test
+    void soDoesOneThatPausesLongerBetweenTriesThanBetweenConnections() throws Exception { String topic = rig.topic(2);
+        try (var first = rig.startGateway(one, app, cluster).awaitOutput("ready:");
+                var producer = rig.producer(
+                        atTheFirst, "request.timeout.ms=8000", "delivery.timeout.ms=15500", "metadata.max.age.ms=2000", "retry.backoff.ms=5000")) { producer.send(new ProducerRecord<>(topic, "before")).get();
+            try (var _ = rig.startGateway(other, app, cluster).awaitOutput("ready:")) {
+                first.signal("STOP");
+
+                var stuck = producer.send(new ProducerRecord<>(topic, 0, null, "stuck"));
+Thread.sleep(Duration.ofSeconds(9));
+producer.send(new ProducerRecord<>(topic, 1, null, "in the pause"));
+
+assertThat(stuck).succeedsWithin(GatewayRig.PATIENCE);
             }
         }
     }

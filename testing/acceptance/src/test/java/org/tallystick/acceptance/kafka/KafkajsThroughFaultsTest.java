@@ -57,7 +57,7 @@ class KafkajsThroughFaultsTest {
                 .allMatch(line -> line.contains(FLAWLESS) && line.matches(".* silences: [0-5]"));
     }
 
-    /** The guide names the three doubles as exceptions. Kafka's own broker has them too. */
+    /** The guide names the two doubles as exceptions. Kafka's own broker has them too. */
     @Test
     void eachStoryEndsAsTheGuideSays() {
         assertThat(play("cases.js", "plain"))
@@ -70,9 +70,9 @@ class KafkajsThroughFaultsTest {
                         "no fault: equal records stamped 30 s apart" + FLAWLESS,
                         "no key, answer dropped, keys in use too" + DOUBLED_ONCE,
                         "key, partitioner deals in turn, answer dropped" + DOUBLED_ONCE,
-                        "no key, first try of a connection arrives late" + DOUBLED_ONCE)
+                        "no key, first try of a connection arrives late" + FLAWLESS)
                 .filteredOn(line -> line.contains(EXACTLY_ONCE))
-                .hasSize(9);
+                .hasSize(10);
     }
 
     @Test

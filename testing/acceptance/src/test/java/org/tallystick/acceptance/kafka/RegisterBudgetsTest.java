@@ -136,19 +136,7 @@ class RegisterBudgetsTest {
     void aBatchBeyondTheBudgetHasAnUnknownOutcomeAndIsLoggedOnceWhenThereIsRoom() throws Exception {
         String full = gatewayRig.topic(1);
         int budget = PublisherRules.LEAST_USUAL_BUDGET / 2 - 1;
-        // The gateway would otherwise assign further rows.
-        Governance governance = gatewayRig.client.governance();
-        Decision lowering = governance
-                .propose(gatewayRig.exchange.authority(0), "less", new SetPublisherBudget(full, 2 * budget))
-                .join();
-        for (int member = 1; lowering.state() == Decision.State.OPEN; member++) {
-            lowering = governance
-                    .vote(
-                            gatewayRig.exchange.authority(member),
-                            lowering.motion().digest(),
-                            true)
-                    .join();
-        }
+fixBudget(full, budget);
         for (int instance = 0; instance < budget; instance++) {
             try (var publisher = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT.withInstance(instance))) {
                 publisher.send(OutgoingMessage.of(full, new byte[0])).join();
@@ -183,4 +171,34 @@ class RegisterBudgetsTest {
                     .containsExactly(offset);
         }
     }
+
+    @Test
+    @KnownBug("KC-25")
+    void aGatewayThatKeepsRestartingUsesUpNoBudget() {
+        String tight = gatewayRig.topic(1);
+        fixBudget(tight, 2);
+
+        for (int start = 0; start < 3; start++) {
+            gatewayRig.killAndRestartGateway();
+            try (var producer = gatewayRig.producer("retries=3")) {
+                assertThat(producer.send(new ProducerRecord<>(tight, "again"))).succeedsWithin(GatewayRig.PATIENCE);
+            }
+        }
+    }
+
+    private static void fixBudget(String full, int budget) {
+        // The gateway would otherwise assign further rows.
+        Governance governance = gatewayRig.client.governance();
+        Decision lowering = governance
+                .propose(gatewayRig.exchange.authority(0), "less", new SetPublisherBudget(full, 2 * budget))
+                .join();
+        for (int member = 1; lowering.state() == Decision.State.OPEN; member++) {
+            lowering = governance
+                    .vote(
+                            gatewayRig.exchange.authority(member),
+                            lowering.motion().digest(),
+                            true)
+                    .join();
+        }
+}
 }

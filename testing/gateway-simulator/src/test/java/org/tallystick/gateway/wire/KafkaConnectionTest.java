@@ -1,5 +1,6 @@
 package org.tallystick.gateway.wire;
 
+import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -90,6 +91,18 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
 
         assertThat(answers).isEmpty();
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** The answer's size does not depend on the request's, and it is built on a thread that all users share. */
+    @KnownBug("KC-12")
+    @Test
+    void aUserCannotHaveHundredsOfListsOfAllTopicsBuiltAtOnceWithoutPayingForThem() {
+        long freeAtFirst = shares.freeBytes();
+
+        IntStream.range(0, 200).forEach(_ -> send(ApiKeys.METADATA, 1, ByteBuffer.allocate(Integer.BYTES).putInt(0, -1)));
+
+        // Each list of 6,000 partitions takes about that much.
+        assertThat(freeAtFirst - shares.freeBytes()).isGreaterThanOrEqualTo((answers.size() - 1L) * Limits.MIB / 2);
     }
 
     @Test
