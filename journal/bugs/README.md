@@ -470,6 +470,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-94](bug-new-kafka-94.md) | NEW-KAFKA-94: kafkajs doubles a record with a key when its topic grows |
+| [bug-conn-704](bug-conn-704.md) | CONN-704: records with `acks=0` that were kept through an outage are dropped after a recovery with a loss |
+| [bug-conn-706](bug-conn-706.md) | CONN-706: an idempotent producer hangs without an error after a recovery that lost some of its records |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
 
 ## Commands, governance and recovery

@@ -86,7 +86,7 @@ final class ClaimCheck {
         return claim.isStillInItsRegister();
     }
 
-    private boolean isOver() {
+    boolean isOver() {
         return claim.lost().isDone() || app.revoked().isDone();
     }
 

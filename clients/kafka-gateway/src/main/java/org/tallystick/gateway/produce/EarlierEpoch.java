@@ -98,10 +98,11 @@ final class EarlierEpoch {
                         .toList());
         // Any two slices of one batch that follow each other count for more than 1 MiB.
         int slices = RecentBatches.IN_FLIGHT * (1 + 2 * largestBatchBytes / Limits.MIB) + 1;
-        return searchRun(sought, runs.size() - 1, slices)
-                .thenApply(reach -> last.isOpen() && !reach.isFinal
+        // If a recovery has lost the numbers before the run, only a later session can fill them, which bars its slices.
+return searchRun(sought, runs.size() - 1, slices)
+                .thenApply(reach -> last.isOpen() && !reach.isFinal && reach.next >= last.firstSequence
                         ? Optional.of(
-                                SequenceRun.contesting(last.id, position, Math.max(reach.next, last.firstSequence)))
+                                SequenceRun.contesting(last.id, position, reach.next))
                         : Optional.empty());
     }
 

@@ -96,7 +96,9 @@ private final Set<Long> refusedLayouts = new HashSet<>();
             }
         }
 
-        private void onUsedAfter(long taken) {
+        void onNotLogged(long records) { takenRecords.remove(records); }
+
+private void onUsedAfter(long taken) {
             usedAfter = taken;
             isInUse = true;
         }

@@ -216,9 +216,7 @@ keyedStamps += Objects.hashCode(batch.contents().getLast().timestampMillis());
             if (!hasMark || sharesMark || store.mark(key) != storedMark) {
                 return false;
             }
-            hasMark = false;
-            removeMark(key);
-            return true;
+            hasMark = false; removeMark(key); lateRequests.onNotLogged(key); return true;
         }
 
         void onAnswered(boolean asksForARetry) {

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.produce;
 
+import org.tallystick.gateway.wire.QuorumCheck;
+import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,9 @@ final class PlainPublisher {
     /** For each partition, what the next batch under the app's ID must not overtake. */
     private final Map<TopicPartition, CompletableFuture<?>> ahead = new HashMap<>();
 
+    /** The {@link QuorumCheck#lapses} after which each partition has been asked how far the ID has come. */
+    private final Map<TopicPartition, Long> askedAfter = new HashMap<>();
+
     /** For the time before the claim is held, which a gateway that runs alone does not wait for. */
     private @Nullable Publisher unclaimed;
 
@@ -57,6 +62,19 @@ final class PlainPublisher {
                 ? sendAsTheHolder(partition, contents)
                 : keepAhead(partition, earlier.handleAsync((_, _) -> sendAsTheHolder(partition, contents), thread))
                         .thenCompose(receipts -> receipts);
+    }
+
+    /**
+     * Call it before a batch that nobody would send again. If a recovery has lost earlier ones, the library fails all that it has numbered
+     * before it knew. So in and after an outage, the partition's next batches wait until a quorum has said how far the ID has come.
+     */
+    void holdBackAfterALapse(TopicPartition partition, QuorumCheck quorum, BooleanSupplier hasAppEnded) {
+        Publisher used = claimed == null ? unclaimed : claimed;
+        Long lapses = quorum.lapses();
+        if (!lapses.equals(askedAfter.put(partition, lapses)) && used != null) {
+            CompletableFuture<?> asked = quorum.confirmUnlessAppEnds(hasAppEnded).thenCompose(_ -> used.nextSequence(partition));
+            var _ = keepAhead(partition, CompletableFuture.allOf(asked, ahead.getOrDefault(partition, asked)));
+        }
     }
 
     private <T> CompletableFuture<T> keepAhead(TopicPartition partition, CompletableFuture<T> step) {

@@ -71,7 +71,8 @@ public final class ProduceHandler {
     private final IdempotentProducers idempotent;
     private final ServingClaim claim;
     private final ClaimCheck claimCheck;
-    private final PlainProducers plain;
+    private final PlainPublisher plainPublisher;
+private final PlainProducers plain;
 
     private final ScheduledExecutorService thread;
     private final Duration producerIdle;
@@ -82,7 +83,8 @@ public final class ProduceHandler {
     public ProduceHandler(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread, Duration producerIdle) {
         this.app = app;
         this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
-        this.plain = new PlainProducers(new PlainPublisher(app.client(), claim, thread)::publish, thread);
+        this.plainPublisher = new PlainPublisher(app.client(), claim, thread);
+this.plain = new PlainProducers(plainPublisher::publish, thread);
         this.claim = claim;
         this.claimCheck = new ClaimCheck(app, claim);
         this.thread = thread;
@@ -249,7 +251,7 @@ var call = new Call(
                             partition,
                             batch,
                             call.deadline,
-                            allowed.thenCompose(its -> claimCheck.confirm(its.groupOf(index), call.deadline)),
+                            allowed.thenCompose(its -> preparePlain(partition, its.groupOf(index), call.deadline)),
                             answered);
             return receipts.thenApply(logged -> {
                 quorumOf(allowed.resultNow(), index).onHeard();
@@ -327,6 +329,13 @@ var call = new Call(
                 ? quorum.confirmUnless(deadline::hasPassed)
                 : quorum.confirm();
         return waits.unlessSilent(group, confirmed, QuorumCheck::notSent);
+    }
+
+    private CompletableFuture<Void> preparePlain(TopicPartition partition, int group, Deadline deadline) {
+        CompletableFuture<Void> confirmed = claimCheck.confirm(group, deadline);
+        return deadline.isNever()
+                ? confirmed.thenRunAsync(() -> plainPublisher.holdBackAfterALapse(partition, app.quorumOf(group, thread), claimCheck::isOver), thread)
+                : confirmed;
     }
 
     private QuorumCheck quorumOf(Topic topic, int index) {

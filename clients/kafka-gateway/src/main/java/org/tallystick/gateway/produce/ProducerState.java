@@ -1,5 +1,6 @@
 package org.tallystick.gateway.produce;
 
+import org.apache.kafka.common.errors.UnknownServerException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -133,7 +134,13 @@ final class ProducerState {
     /** The first position that has not been sent, or has failed. No run begins beyond it, so no batch overtakes another. */
     private long nextPosition;
 
-    private short latestEpochSeen = -1;
+    /** The position after the last batch of the epoch that this process has acknowledged, or -1. */
+private long acknowledgedUpTo = -1;
+
+/** Whether the log has been found to lack records of the epoch that were acknowledged. */
+private boolean hasLostRecords;
+
+private short latestEpochSeen = -1;
 
     /** Of that epoch. Null until a batch has come. */
     private @Nullable FirstSequence firstSeen;
@@ -339,6 +346,7 @@ final class ProducerState {
                 recent = new RecentBatches();
                 sole = new SoleBatches();
                 loggedAsNewAtMillis = 0;
+acknowledgedUpTo = -1; hasLostRecords = false;
                 runs.clear();
                 epoch = batch.epoch();
                 nextPosition = isKnown ? 0 : firstSeen().get();
@@ -728,8 +736,7 @@ final class ProducerState {
                 .thenCompose(outcome -> onceTriesAreKnown(batch, outcome))
                 .thenApply(outcome -> {
                     if (outcome.error() != null) {
-                        onFailed(run, position, outcome);
-                    } else {
+                        onFailed(run, position, outcome); requireNoLossBefore(position, batch, outcome.error()); } else { acknowledgedUpTo = Math.max(acknowledgedUpTo, end);
                         nextPosition = Math.max(nextPosition, end);
                         if (!outcome.receipts().isEmpty()
                                 && ids.isOwn(outcome.receipts().getLast())) {
@@ -798,6 +805,24 @@ final class ProducerState {
         }
         nextPosition = Math.min(nextPosition, position);
         ids.onBatchFailed(partition, outcome.error());
+    }
+
+    /**
+     * P8: if the oldest unsettled batch skips numbers, a recovery has lost those, and no retry can succeed. A final error makes the
+     * producer begin a new epoch. So does "out of order", but that is said only of a batch that was not sent, and stops librdkafka for good.
+     */
+    private void requireNoLossBefore(long position, IncomingBatch batch, Throwable error) {
+        if (!KafkaErrors.is(Failure.SEQUENCE_GAP, error)) {
+            return;
+        }
+        hasLostRecords |= acknowledgedUpTo >= 0
+                ? position <= acknowledgedUpTo
+                : firstSeen().isCertain() && batch.firstSequence() == firstSeen().get();
+        boolean isUnsent = KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException;
+        if (hasLostRecords && (!isUnsent || batch.sender() == ClientSoftware.OTHER)) {
+            throw new UnknownServerException("A recovery has lost acknowledged records before this batch, so it cannot follow them."
+                    + " `tally recover list` shows what was lost. If this error persists, restart the producer.");
+        }
     }
 
     private static OutOfOrderSequenceException outOfOrder() {

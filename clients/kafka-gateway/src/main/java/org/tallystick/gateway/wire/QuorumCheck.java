@@ -34,7 +34,9 @@ public final class QuorumCheck {
     private CompletableFuture<Void> verdict = CompletableFuture.completedFuture(null);
     private long trustedUntilNanos;
     private long wantedAtNanos;
-    private boolean isAsking;
+    private CompletableFuture<Void> patientVerdict = verdict;
+private long lapses;
+private boolean isAsking;
     private boolean isSuspected;
     private long suspectedAtNanos;
 
@@ -72,6 +74,19 @@ public final class QuorumCheck {
                         CompletableFuture.delayedExecutor(QUESTION_GAP_MILLIS, TimeUnit.MILLISECONDS, timers));
     }
 
+    /** The same for batches without a deadline, which share one wait. */
+    public synchronized CompletableFuture<Void> confirmUnlessAppEnds(BooleanSupplier hasEnded) {
+        if (patientVerdict.isDone()) {
+            patientVerdict = confirmUnless(hasEnded);
+        }
+        return patientVerdict;
+    }
+
+    /** It rises whenever the group has been unheard for some seconds, as it is in every recovery. */
+    public synchronized long lapses() {
+        return isTrusted() ? lapses : lapses + 1;
+    }
+
     public static NotEnoughReplicasException notSent() {
         return new NotEnoughReplicasException(
                 "Too few members answer, so the batch was not sent. `tally status` shows which.");
@@ -97,7 +112,8 @@ public final class QuorumCheck {
     public void onHeard() {
         CompletableFuture<Void> awaited;
         synchronized (this) {
-            trustedUntilNanos = clockNanos.getAsLong() + TRUSTED_NANOS;
+            lapses = lapses();
+trustedUntilNanos = clockNanos.getAsLong() + TRUSTED_NANOS;
             isSuspected = false;
             awaited = verdict;
             verdict = CompletableFuture.completedFuture(null);
