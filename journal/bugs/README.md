@@ -472,6 +472,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-kafka-94](bug-new-kafka-94.md) | NEW-KAFKA-94: kafkajs doubles a record with a key when its topic grows |
 | [bug-conn-704](bug-conn-704.md) | CONN-704: records with `acks=0` that were kept through an outage are dropped after a recovery with a loss |
 | [bug-conn-706](bug-conn-706.md) | CONN-706: an idempotent producer hangs without an error after a recovery that lost some of its records |
+| [bug-gw-803](bug-gw-803.md) | GW-803: a Streams job with only encrypted topics is refused because of another job's name |
+| [bug-gw-806](bug-gw-806.md) | GW-806: an idempotent producer's new records fail at every try, if its batch begins with a record that another had logged |
+| [bug-gw-804](bug-gw-804.md) | GW-804: a password that began with a separator was logged in a plain topic |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
 
 ## Commands, governance and recovery

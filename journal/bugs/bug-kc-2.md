@@ -6,7 +6,7 @@
 
 **Fix.** A gateway keeps runs for a day longer, which is as long as Kafka does. The claim keeps its newest 32 pages for as long. At first each write of a quiet app repeated a day's runs, so a page now also ends at four old ones. The log still shows what it took under an expired ID, so a late retry gets its receipt. To fail every batch of a forgotten producer was rejected, since one that has slept looks the same. To keep all pages would make a takeover read up to a thousand.
 
-That left a double after a day, and after 15 minutes where an app had too many producers or runs. No memory is long enough, so `ForgottenRuns` now asks the log. A retry keeps its timestamps, and a producer's ID now shows the minute in which it was given out. So if a producer has no run in a partition, and both it and its batch are over 15 minutes old, the gateway reads the stretch in which a first try could lie. If the batch's first record is there, the batch fails aloud. It is not acknowledged, since it could be a new one with the same bytes. Without the date in the ID, a job that copies old records again would have failed.
+That left a double after a day, and after 15 minutes where an app had too many producers or runs. No memory is long enough, so `ForgottenRuns` now asks the log. A retry keeps its timestamps, and a producer's ID now shows the minute in which it was given out. So if a producer has no run in a partition, and both it and its batch are [older than the runs that are known](bug-gw-806.md), the gateway reads the stretch in which a first try could lie. If the batch's first record is there, the batch fails aloud. It is not acknowledged, since it could be a new one with the same bytes. Without the date in the ID, a job that copies old records again would have failed.
 
 **Cost.** Producers take their memory for a day, within the same limit. An old producer's first batch in a partition, if it has old timestamps, takes two more round trips, and waits while that stretch is read. It fails if the app has logged the same record with the same timestamp there since the producer began.
 

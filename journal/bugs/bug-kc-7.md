@@ -10,6 +10,6 @@ That left the topics which a framework had made before. `PlainCopies` now refuse
 
 Two wider rules were rejected. To refuse such topics to every app that may read an encrypted one would let any rival stop a job, by making it a reader. To refuse them once the app has fetched a secret would stop all its jobs after one `kcat`, and a takeover would forget it.
 
-**Cost.** Any member can make an app a reader, and so have its new private topics encrypted, and Connect's dead letters refused unless they have headers. If its own member has announced no key, their creation then fails and says so. A job that is meant to keep plain copies needs `--plain-topics`. What an app's own code writes to a plain topic is not looked at, and that includes what it takes from a global table.
+**Cost.** Any member can make an app a reader, and so have its new private topics encrypted, and Connect's dead letters refused unless they have headers. If its own member has announced no key, their creation then fails and says so. A job that is meant to keep plain copies needs `--plain-topics`. What an app's own code writes to a plain topic is not looked at. The rule for Streams was [too wide at first](bug-gw-803.md).
 
 **Test.** `AppsOfAGatewayTest.anAppThatCanReadSecretsGetsAPlainTopicOnlyIfItSaysSo` and `PlainCopiesTest`.

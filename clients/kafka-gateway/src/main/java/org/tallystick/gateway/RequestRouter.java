@@ -1,6 +1,5 @@
 package org.tallystick.gateway;
 
-import org.tallystick.gateway.wire.MirrorMakerIds;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +51,7 @@ import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.KnownTopics;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.gateway.wire.PlainCopies;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
@@ -116,6 +116,9 @@ final class RequestRouter implements RequestHandler {
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
         String clientId = Objects.requireNonNullElse(header.clientId(), "");
+        if (request instanceof FetchRequest fetch) {
+            PlainCopies.onFetch(fetch, clientId, app);
+        }
         return switch (request) {
             case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
             case FetchRequest _, ListOffsetsRequest _, OffsetsForLeaderEpochRequest _

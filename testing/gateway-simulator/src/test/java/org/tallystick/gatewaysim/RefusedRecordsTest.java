@@ -74,6 +74,8 @@ class RefusedRecordsTest extends GatewayStory {
                         setting("basic.auth.user.info", "ana:hunter2"),
                         setting("http.headers", "Authorization: Bearer hunter2"),
                         setting("splunk.hec.token", "hunter2"),
+                        setting("sasl.jaas.config", "PlainLoginModule required password='&hunter2';"),
+                        setting("sasl.jaas.config", "PlainLoginModule required password=trueblue;"),
                         setting("dbPassword", "hunter2")))
                 .allMatch(settings -> produce(gateway, plainBatch(settings)) == Errors.POLICY_VIOLATION);
         assertThat(List.of(

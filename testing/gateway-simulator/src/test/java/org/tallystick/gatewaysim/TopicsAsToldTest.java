@@ -250,7 +250,7 @@ class TopicsAsToldTest extends GatewayStory {
         holder.isBehindAFirewall = true;
         SimulatedGateway standby = startGateway(1);
         assertThat(leaderNamedBy(standby)).isEqualTo(holder.toString());
-pass(Duration.ofSeconds(3));
+        pass(Duration.ofSeconds(3));
 
         holder.isFrozen = true;
         pass(Duration.ofSeconds(8));

@@ -30,6 +30,16 @@ class VeryLateRetryTest extends GatewayStory {
         assertThat(log()).containsExactly("first", "second", "first");
     }
 
+    @Test
+    void soMayAnOldOneWhileNoRunIsForgotten() {
+        SimulatedGateway gateway = startGateway(0);
+        long successor = newProducer(gateway);
+
+        gateway = logFirstAndRest(Duration.ofDays(7), Duration.ofHours(1));
+
+        assertThat(produce(gateway, batch(successor, 0, 0, "first"))).isEqualTo(Errors.NONE);
+    }
+
     /** {@link OpenBugsTest} runs it. */
     void retryWhatIsTrimmedToo() {
         SimulatedGateway gateway = logFirstAndRestForTwoDays(Duration.ofSeconds(10));
@@ -42,13 +52,17 @@ class VeryLateRetryTest extends GatewayStory {
     }
 
     private SimulatedGateway logFirstAndRestForTwoDays(Duration retention) {
+        return logFirstAndRest(retention, Duration.ofDays(2));
+    }
+
+    private SimulatedGateway logFirstAndRest(Duration retention, Duration rest) {
         SimulatedGateway gateway = startGateway(0);
         createTopic(gateway, 1, retention);
         producer = newProducer(gateway);
         assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.NONE);
         gateway.kill();
         exchange.cutPowerEverywhere();
-        pass(Duration.ofDays(2));
+        pass(rest);
         return startGateway(0);
     }
 }

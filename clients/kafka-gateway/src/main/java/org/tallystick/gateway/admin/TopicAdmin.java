@@ -104,10 +104,14 @@ public final class TopicAdmin {
     }
 
     public static CompletableFuture<CreateTopicsResponseData> create(
-            GatewayApp app, String user, String clientId, CreateTopicsRequest request) { CompletableFuture<Verdicts> dryRun = request.data().validateOnly() ? dryRun(app, user, request) : null;
+            GatewayApp app, String user, String clientId, CreateTopicsRequest request) {
+        CompletableFuture<Verdicts> dryRun = request.data().validateOnly() ? dryRun(app, user, request) : null;
         return Futures.forEach(
                         request.data().topics(),
-                        asked -> Futures.attempt(() -> { TopicSafeguards.requireNoCopiedLimit(asked, clientId, app); return create(app, user, asked, dryRun); })
+                        asked -> Futures.attempt(() -> {
+                                    TopicSafeguards.requireNoCopiedLimit(asked, clientId, app);
+                                    return create(app, user, asked, dryRun);
+                                })
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
                                     return new CreatableTopicResult()

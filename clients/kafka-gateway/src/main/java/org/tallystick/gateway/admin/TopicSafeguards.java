@@ -1,14 +1,14 @@
 package org.tallystick.gateway.admin;
 
-import org.tallystick.gateway.wire.MirrorMakerIds;
-import org.apache.kafka.common.errors.InvalidConfigurationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -39,9 +39,11 @@ final class TopicSafeguards {
 
     /** Kafka counts compressed bytes, so the old topic's limit could drop most of its copy. */
     static void requireNoCopiedLimit(CreatableTopic asked, String clientId, GatewayApp app) {
-        if (MirrorMakerIds.createsCopies(clientId) && new TopicSettings(asked.configs(), app.policy().timestampLead()).limitBytes()) {
-            throw new InvalidConfigurationException("retention.bytes counts unpacked records here, so the copy could lose most of them."
-                    + " Add it to MirrorMaker's config.properties.exclude, or create the topic by hand.");
+        if (MirrorMakerIds.createsCopies(clientId)
+                && new TopicSettings(asked.configs(), app.policy().timestampLead()).limitBytes()) {
+            throw new InvalidConfigurationException(
+                    "retention.bytes counts unpacked records here, so the copy could lose most of them."
+                            + " Add it to MirrorMaker's config.properties.exclude, or create the topic by hand.");
         }
     }
 

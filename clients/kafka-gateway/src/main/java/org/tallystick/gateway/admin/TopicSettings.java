@@ -153,9 +153,11 @@ final class TopicSettings {
                 mustEncrypt || askForEncryption());
     }
 
-    boolean limitBytes() { return limit(TopicConfig.RETENTION_BYTES_CONFIG, Retention.UNLIMITED) < Retention.UNLIMITED; }
+    boolean limitBytes() {
+        return limit(TopicConfig.RETENTION_BYTES_CONFIG, Retention.UNLIMITED) < Retention.UNLIMITED;
+    }
 
-boolean sayWhoMayUseIt() {
+    boolean sayWhoMayUseIt() {
         return values.containsKey(PUBLISHERS) || values.containsKey(READERS);
     }
 

@@ -122,6 +122,7 @@ public final class HandoverLog {
     private CompletableFuture<Void> noted = CompletableFuture.completedFuture(null);
 
     private long passedMillis;
+    private long droppedUpToMillis;
     private boolean isNoteUnwritten;
 
     private Runnable appendAgain = () -> {};
@@ -184,6 +185,11 @@ public final class HandoverLog {
         var entries = List.copyOf(inherited);
         inherited.clear();
         return entries;
+    }
+
+    /** Earlier gateways' entries whose time ended before this may not have been spared. */
+    public long droppedUpToMillis() {
+        return droppedUpToMillis;
     }
 
     /** Also after a write that has failed. */
@@ -324,6 +330,9 @@ public final class HandoverLog {
                 () -> {
                     pages.clear();
                     pages.addAll(last.pages);
+                    int oldestSpared = pages.size() - 2 * PAGES_AT_ONCE;
+                    droppedUpToMillis =
+                            oldestSpared < 0 ? 0 : Math.min(passedMillis, pages.get(oldestSpared).keepUntilMillis);
                     notes = new ArrayList<>(last.notes);
                     newest.clear();
                     newest.addAll(last.newest);

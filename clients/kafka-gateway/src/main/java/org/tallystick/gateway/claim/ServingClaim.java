@@ -258,11 +258,13 @@ public final class ServingClaim {
                             }
                             // Probes do not show every failure of a holder, but its clients then keep coming here.
                             if (System.nanoTime() - peerFoundAtNanos > ANSWER_WAIT.toNanos()) {
- if (peers.stateOf(Objects.requireNonNull(servingPeer)) == State.UNREACHABLE) {
-   // P8: no probe would show a freeze, and the client would wait there for a further timeout.
-   return confirmedLately();
- }
- work(); }
+                                if (peers.stateOf(Objects.requireNonNull(servingPeer)) == State.UNREACHABLE) {
+                                    // P8: no probe would show a freeze, and the client would wait there for a further
+                                    // timeout.
+                                    return confirmedLately();
+                                }
+                                work();
+                            }
                             return DONE;
                         },
                         thread)
@@ -445,7 +447,9 @@ public final class ServingClaim {
         if (is(State.GONE, holder)) {
             return Duration.ZERO;
         }
-        return is(State.SILENT, holder) || is(State.UNREACHABLE, holder) || is(State.CUT_OFF, holder) ? SILENT_PEER_WAIT : ANSWER_WAIT;
+        return is(State.SILENT, holder) || is(State.UNREACHABLE, holder) || is(State.CUT_OFF, holder)
+                ? SILENT_PEER_WAIT
+                : ANSWER_WAIT;
     }
 
     private CompletableFuture<Void> ifOvertaken(Throwable error, Supplier<CompletableFuture<Void>> step) {

@@ -1,6 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.gateway.wire.MirrorMakerIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +26,7 @@ import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.LastRecoveries;
+import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.roster.Names;
 

@@ -1,6 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.gateway.wire.MirrorMakerIds;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +67,7 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;

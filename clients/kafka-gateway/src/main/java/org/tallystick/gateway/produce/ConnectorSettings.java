@@ -28,7 +28,7 @@ final class ConnectorSettings {
 
     /** As a parameter, before an address's host, in Oracle's form, or in a header of HTTP. */
     private static final Pattern SECRET_INSIDE = Pattern.compile(
-            SECRET + "[\"']?\\s*+[=:]\\s*+[\"']?+(?!true|false)[^\"'&;,\\s]"
+            SECRET + "[\"']?\\s*+[=:]\\s*+(\"[^\"]|'[^']|(?!(true|false)([&;,\\s]|$))[^\"'&;,\\s])"
                     + "|://[^/:@\\s]*+:[^/?;@\\s]++@"
                     + "|:(thin|oci):\\w*+/[^/@\\s]++@"
                     + "|authorization\\s*+:\\s*+(basic|bearer) ++\\w",
@@ -43,8 +43,8 @@ final class ConnectorSettings {
         }
         for (Content record : records) {
             Map<String, String> settings = settingsIn(record);
-requireAChoiceOfIsolation(settings);
-settings.forEach((name, value) -> {
+            requireAChoiceOfIsolation(settings);
+            settings.forEach((name, value) -> {
                 if (policy.keepsSecretsFrom(topic) && holdsASecret(name, value)) {
                     throw new PolicyViolationException(
                             "The connector's setting " + name

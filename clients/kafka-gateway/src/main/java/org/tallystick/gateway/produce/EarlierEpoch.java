@@ -99,10 +99,9 @@ final class EarlierEpoch {
         // Any two slices of one batch that follow each other count for more than 1 MiB.
         int slices = RecentBatches.IN_FLIGHT * (1 + 2 * largestBatchBytes / Limits.MIB) + 1;
         // If a recovery has lost the numbers before the run, only a later session can fill them, which bars its slices.
-return searchRun(sought, runs.size() - 1, slices)
+        return searchRun(sought, runs.size() - 1, slices)
                 .thenApply(reach -> last.isOpen() && !reach.isFinal && reach.next >= last.firstSequence
-                        ? Optional.of(
-                                SequenceRun.contesting(last.id, position, reach.next))
+                        ? Optional.of(SequenceRun.contesting(last.id, position, reach.next))
                         : Optional.empty());
     }
 

@@ -15,7 +15,9 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.ProducerIds;
+import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
@@ -84,13 +86,31 @@ final class ForgottenRuns {
 
     private final GatewayApp app;
     private final SearchLanes lanes;
+    private final ServingClaim claim;
     private final Duration idle;
+    private long evictedUpToMillis;
 
     /** @param idle no run is forgotten sooner after its last use */
-    ForgottenRuns(GatewayApp app, SearchLanes lanes, Duration idle) {
+    ForgottenRuns(GatewayApp app, ServingClaim claim, SearchLanes lanes, Duration idle) {
+        this.claim = claim;
         this.app = app;
         this.lanes = lanes;
         this.idle = idle;
+    }
+
+    /** A producer that has been idle since then is forgotten to make room. */
+    void onEvicted(long idleSinceMillis) {
+        evictedUpToMillis = idleSinceMillis;
+    }
+
+    /** P8: all later runs are known, so an equal record of that time is another producer's. */
+    private long forgottenUpToMillis(long producerId, long nowMillis) {
+        long certainSinceMillis = nowMillis - idle.toMillis();
+        if (claim.doubtAbout(producerId, HandoverLog.SPARED_FOR) != null) {
+            return certainSinceMillis;
+        }
+        long droppedMillis = Math.max(evictedUpToMillis, claim.handover().droppedUpToMillis() - idle.toMillis());
+        return Math.clamp(droppedMillis, nowMillis - HandoverLog.SPARED_FOR.toMillis(), certainSinceMillis);
     }
 
     /** For a producer that has no run in the partition. Fails if the log holds the batch's first record from that time. */
@@ -99,7 +119,7 @@ final class ForgottenRuns {
         Content first = batch.contents().getFirst();
         Long stampMillis = first.timestampMillis();
         long beganAtMillis = ProducerIds.beganAtMillis(batch.producerId());
-        long untilMillis = arrivedAtMillis - idle.toMillis();
+        long untilMillis = forgottenUpToMillis(batch.producerId(), arrivedAtMillis);
         if (stampMillis == null
                 || Math.max(stampMillis, beganAtMillis) > untilMillis
                 || !app.allows(topic, Right.READ)) {

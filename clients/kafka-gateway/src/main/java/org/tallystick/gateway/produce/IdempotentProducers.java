@@ -76,7 +76,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.thread = thread;
         this.idle = idle;
         this.recoveredLogs = new RecoveredLogs(app, claim, thread, idle);
-        this.forgottenRuns = new ForgottenRuns(app, new SearchLanes(thread), idle);
+        this.forgottenRuns = new ForgottenRuns(app, claim, new SearchLanes(thread), idle);
         this.ids = new SharedIds(app, claim, recoveredLogs.gate, thread, idle);
         this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis, ids::nowMillis);
         claim.handover().whenEntriesAreLost(stored::restateAll);
@@ -199,6 +199,9 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         for (Iterator<ProducerState> oldestFirst = states.values().iterator(); oldestFirst.hasNext(); ) {
             ProducerState state = oldestFirst.next();
             if (states.size() < MAX_STATES ? state.isForgotten(idleSinceMillis) : state.isIdle(idleSinceMillis)) {
+                if (states.size() >= MAX_STATES) {
+                    forgottenRuns.onEvicted(idleSinceMillis);
+                }
                 oldestFirst.remove();
                 stored.forget(new Pair(state.producerId, state.partition));
                 doubts.forget(state.producerId, state.partition);
@@ -347,11 +350,13 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
 
     @Override
     public CompletableFuture<Void> setMarkIfPossible(long key, byte[] value) {
- return hasNoMarks || !marks.hasSpareRoomFor(key) ? CompletableFuture.completedFuture(null) : setMark(key, value);
-}
+        return hasNoMarks || !marks.hasSpareRoomFor(key)
+                ? CompletableFuture.completedFuture(null)
+                : setMark(key, value);
+    }
 
-@Override
-public void removeMark(long key) {
+    @Override
+    public void removeMark(long key) {
         marks.remove(key);
     }
 

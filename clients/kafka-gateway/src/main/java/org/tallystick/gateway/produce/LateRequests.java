@@ -1,11 +1,11 @@
 package org.tallystick.gateway.produce;
 
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.claim.Marks;
 
@@ -26,7 +26,12 @@ final class LateRequests {
      * @param layout a hash of which of them go to which partition
      * @param stampMillis when the client sent the request, if its records tell
      */
-    record Arrival(long producerId, long records, long layout, @Nullable Long stampMillis, long atMillis) {}
+    record Arrival(
+            long producerId,
+            long records,
+            long layout,
+            @Nullable Long stampMillis,
+            long atMillis) {}
 
     /** A request that was taken, and its place among all those of the app. */
     private record Taken(long serial, @Nullable Long stampMillis) {}
@@ -42,7 +47,7 @@ final class LateRequests {
         private boolean isInUse;
 
         private @Nullable Suspicion suspicion;
-private final Set<Long> refusedLayouts = new HashSet<>();
+        private final Set<Long> refusedLayouts = new HashSet<>();
 
         /**
          * kafkajs can have two connections, and go back to the older. It then asks for the partitions there after a refusal, which
@@ -52,17 +57,22 @@ private final Set<Long> refusedLayouts = new HashSet<>();
          */
         boolean mayBeLate(Arrival next, long listings) {
             boolean wasTakenBefore = takenRecords.contains(next.records);
-            // P4: a further late try would have other partitions. A client that has heard the refusal and does not ask sends the same.
-            boolean mayBeAFurtherTry = wasTakenBefore && !refusedLayouts.contains(next.layout) && refusedLayouts.size() < MAX_REFUSED_LAYOUTS;
+            // P4: a further late try would have other partitions. A client that has heard the refusal and does not ask
+            // sends the same.
+            boolean mayBeAFurtherTry = wasTakenBefore
+                    && !refusedLayouts.contains(next.layout)
+                    && refusedLayouts.size() < MAX_REFUSED_LAYOUTS;
             if (suspicion != null
-                    && (listings > suspicion.listings || (next.atMillis - suspicion.sinceMillis > SUSPECT_MILLIS && !mayBeAFurtherTry))) {
+                    && (listings > suspicion.listings
+                            || (next.atMillis - suspicion.sinceMillis > SUSPECT_MILLIS && !mayBeAFurtherTry))) {
                 onUsedAfter(suspicion.serial);
                 suspicion = null;
                 refusedLayouts.clear();
             }
             Taken latest = latestByProducer.get(next.producerId);
             boolean mayHaveOpenedLate = !isInUse && listings == 0 && wasTakenBefore;
-            if (suspicion == null && (mayHaveOpenedLate || (latest != null && hasOvertaken(latest, next.stampMillis)))) {
+            if (suspicion == null
+                    && (mayHaveOpenedLate || (latest != null && hasOvertaken(latest, next.stampMillis)))) {
                 suspicion = new Suspicion(serial, next.atMillis, listings);
             }
             if (suspicion != null && mayBeAFurtherTry) {
@@ -80,8 +90,10 @@ private final Set<Long> refusedLayouts = new HashSet<>();
         }
 
         void onTaken(Arrival taken) {
- takenRecords.addLast(taken.records);
- if (takenRecords.size() > Marks.MAX_MARKS) { takenRecords.removeFirst(); }
+            takenRecords.addLast(taken.records);
+            if (takenRecords.size() > Marks.MAX_MARKS) {
+                takenRecords.removeFirst();
+            }
             long next = serial + 1;
             serial = next;
             latestByProducer.putLast(taken.producerId, new Taken(next, taken.stampMillis));
@@ -96,9 +108,11 @@ private final Set<Long> refusedLayouts = new HashSet<>();
             }
         }
 
-        void onNotLogged(long records) { takenRecords.remove(records); }
+        void onNotLogged(long records) {
+            takenRecords.remove(records);
+        }
 
-private void onUsedAfter(long taken) {
+        private void onUsedAfter(long taken) {
             usedAfter = taken;
             isInUse = true;
         }
@@ -106,7 +120,7 @@ private void onUsedAfter(long taken) {
 
     private final SequencedMap<Long, Taken> latestByProducer = new LinkedHashMap<>();
     private final SequencedSet<Long> takenRecords = new LinkedHashSet<>();
-private volatile long serial;
+    private volatile long serial;
 
     Connection connect() {
         return new Connection();

@@ -67,6 +67,7 @@ final class MovedKeys {
     }
 
     /** Returns false if a later request has taken its place. */
-    boolean onAnswered(Placing placing) { return unanswered.remove(placing.records, placing);
+    boolean onAnswered(Placing placing) {
+        return unanswered.remove(placing.records, placing);
     }
 }

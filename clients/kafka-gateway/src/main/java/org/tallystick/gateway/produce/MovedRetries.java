@@ -1,7 +1,5 @@
 package org.tallystick.gateway.produce;
 
-import java.util.concurrent.Future;
-import java.util.Objects;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,10 +8,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
@@ -95,9 +95,9 @@ public final class MovedRetries {
         CompletableFuture<Void> setMark(long key, byte[] value);
 
         /** The same, but it completes at once if the app can have no marks, or has no room to spare. */
-CompletableFuture<Void> setMarkIfPossible(long key, byte[] value);
+        CompletableFuture<Void> setMarkIfPossible(long key, byte[] value);
 
-void removeMark(long key);
+        void removeMark(long key);
 
         /** The producer's next batch in the partition is a new one, though its numbers are used. */
         void abandonNumbers(TopicPartition partition, NumberedBatch next);
@@ -125,9 +125,9 @@ void removeMark(long key);
         private boolean sharesPlacing;
 
         /** A hash of the timestamps of its records with keys. */
-private long keyedStamps;
+        private long keyedStamps;
 
-private boolean hasMark;
+        private boolean hasMark;
 
         /** The very array that it has stored as its mark. A later request with the same records stores another. */
         private byte @Nullable [] storedMark;
@@ -182,7 +182,7 @@ private boolean hasMark;
         /** Returns a hash of the batch's records with keys. */
         private long addKeyed(TopicPartition partition, IncomingBatch batch) {
             topicsWithKeys.add(partition.topic());
-keyedStamps += Objects.hashCode(batch.contents().getLast().timestampMillis());
+            keyedStamps += Objects.hashCode(batch.contents().getLast().timestampMillis());
             long sum = batch.contents().stream()
                     .filter(content -> content.key() != null)
                     .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
@@ -195,10 +195,10 @@ keyedStamps += Objects.hashCode(batch.contents().getLast().timestampMillis());
         }
 
         private LateRequests.Arrival arrival() {
- return new LateRequests.Arrival(producerId, key, deal.layout(), stampMillis, arrivedAtMillis);
-}
+            return new LateRequests.Arrival(producerId, key, deal.layout(), stampMillis, arrivedAtMillis);
+        }
 
-/** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */
+        /** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */
         private boolean leavesNoRetry() {
             boolean isUnsent = topics.stream().allMatch(CompletableFuture::isCompletedExceptionally);
             if (isUnsent) {
@@ -216,7 +216,10 @@ keyedStamps += Objects.hashCode(batch.contents().getLast().timestampMillis());
             if (!hasMark || sharesMark || store.mark(key) != storedMark) {
                 return false;
             }
-            hasMark = false; removeMark(key); lateRequests.onNotLogged(key); return true;
+            hasMark = false;
+            removeMark(key);
+            lateRequests.onNotLogged(key);
+            return true;
         }
 
         void onAnswered(boolean asksForARetry) {
@@ -278,8 +281,8 @@ keyedStamps += Objects.hashCode(batch.contents().getLast().timestampMillis());
     /** Whether the client has done what one that deals anew never does, such as to number on from a request without its answer. */
     private boolean keepsItsNumbers;
 
-/** Whether the client is known to choose a record's partition only once. */
-private volatile boolean keepsItsKeys;
+    /** Whether the client is known to choose a record's partition only once. */
+    private volatile boolean keepsItsKeys;
 
     /** @param idle a batch that is sent again is recognised for this long */
     MovedRetries(
@@ -304,11 +307,11 @@ private volatile boolean keepsItsKeys;
     }
 
     /** Python's two libraries begin it with their names, unless the app sets one. */
-void onClientId(String clientId) {
- keepsItsKeys = clientId.startsWith("aiokafka-") || clientId.startsWith("kafka-python-");
-}
+    void onClientId(String clientId) {
+        keepsItsKeys = clientId.startsWith("aiokafka-") || clientId.startsWith("kafka-python-");
+    }
 
-Request begin(int timeoutMillis) {
+    Request begin(int timeoutMillis) {
         return new Request(timeoutMillis);
     }
 
@@ -323,7 +326,7 @@ Request begin(int timeoutMillis) {
             before.isOvertaken = true;
         }
         CompletableFuture<Void> allowed = CompletableFuture.allOf(request.topics.toArray(CompletableFuture<?>[]::new));
-CompletableFuture<Void> ready = request.deal.topics().isEmpty() ? allowed.exceptionally(_ -> null) : allowed;
+        CompletableFuture<Void> ready = request.deal.topics().isEmpty() ? allowed.exceptionally(_ -> null) : allowed;
         order.then(() -> ready.thenComposeAsync(_ -> whenMarksAreKnownFor(request), thread)
                         .thenApplyAsync(_ -> admit(request), thread))
                 .thenCompose(stored -> stored)
@@ -346,8 +349,12 @@ CompletableFuture<Void> ready = request.deal.topics().isEmpty() ? allowed.except
     }
 
     private CompletableFuture<Void> admit(Request request) {
-        if (last != null && last.keyed != null && last.leavesNoRetry() && movedKeys.onAnswered(last.keyed)) { store.removeMark(last.keyed.records()); }
-if (request.keyed != null) { inheritPlacingOf(request.keyed); }
+        if (last != null && last.keyed != null && last.leavesNoRetry() && movedKeys.onAnswered(last.keyed)) {
+            store.removeMark(last.keyed.records());
+        }
+        if (request.keyed != null) {
+            inheritPlacingOf(request.keyed);
+        }
         if (last != null && last.isSettled && !last.hasFailed && !isLastNoted) {
             isLastNoted = true;
             abandonedNumbers.onAcknowledged(last.batches);
@@ -360,9 +367,7 @@ if (request.keyed != null) { inheritPlacingOf(request.keyed); }
         if (request.keyed != null && !keepsItsNumbers && movedKeys.refuses(request.keyed, versionOf(request))) {
             return CompletableFuture.failedFuture(mayBeElsewhere());
         }
-        boolean mayBeLate = canMove(request)
-                && lateRequests.mayBeLate(
-                        request.arrival(), partitionOrder.listings());
+        boolean mayBeLate = canMove(request) && lateRequests.mayBeLate(request.arrival(), partitionOrder.listings());
         // P4: its retry may have come and gone on another connection. If that has left a mark, the mark decides.
         if (mayBeLate && store.mark(request.key) == null) {
             return CompletableFuture.failedFuture(new AskedOnce());
@@ -376,7 +381,9 @@ if (request.keyed != null) { inheritPlacingOf(request.keyed); }
             }
             removeMarksNumberedOnFrom(request);
         }
-        if (!canMove(request)) { return take(request); }
+        if (!canMove(request)) {
+            return take(request);
+        }
         long nowMillis = clockMillis.getAsLong();
         Mark mark = Mark.decode(store.mark(request.key));
         if (mark != null && mark.refusedSinceMillis > 0 && nowMillis - mark.refusedSinceMillis > maxRefusedMillis) {
@@ -387,7 +394,9 @@ if (request.keyed != null) { inheritPlacingOf(request.keyed); }
                             + " not logged again. Give records a key or a partition, and restart the producer."));
         }
         if (mark != null && mark.layout != request.deal.layout()) {
-            if (hasComeBackUnchanged(request)) { return take(request); }
+            if (hasComeBackUnchanged(request)) {
+                return take(request);
+            }
             // Sends that take turns would each be led to the other's partitions for ever.
             Map<String, Integer> turns = mark.refusedSinceMillis == 0 || followsItself
                     ? partitionOrder.turnsTo(request.deal, mark.layout)
@@ -425,7 +434,8 @@ if (request.keyed != null) { inheritPlacingOf(request.keyed); }
      */
     private long versionOf(Request request) {
         boolean mayHaveGrown = request.topics.stream()
-                .anyMatch(topic -> topic.state() == Future.State.SUCCESS &&  topic.resultNow().placements().size() > 1);
+                .anyMatch(topic -> topic.state() == Future.State.SUCCESS
+                        && topic.resultNow().placements().size() > 1);
         return mayHaveGrown ? hashOf(out -> out.i64(request.keyedStamps).i64(partitionOrder.listings())) : 0;
     }
 
@@ -439,15 +449,18 @@ if (request.keyed != null) { inheritPlacingOf(request.keyed); }
         forgetBatchesOf(request.key);
         request.batches.forEach(
                 (partition, batch) -> marked.put(partition, new MarkedBatch(request.key, batch.firstSequence())));
-        return CompletableFuture.allOf(stored, take(request)); }
+        return CompletableFuture.allOf(stored, take(request));
+    }
 
-private void inheritPlacingOf(MovedKeys.Placing next) {
- Mark mark = Mark.decode(store.mark(next.records()));
- if (mark != null) { movedKeys.inherit(new MovedKeys.Placing(next.records(), mark.layout, next.atMillis())); }
-}
+    private void inheritPlacingOf(MovedKeys.Placing next) {
+        Mark mark = Mark.decode(store.mark(next.records()));
+        if (mark != null) {
+            movedKeys.inherit(new MovedKeys.Placing(next.records(), mark.layout, next.atMillis()));
+        }
+    }
 
-/** Completes once the next gateway would know where its records with keys go. */
-private CompletableFuture<Void> take(Request request) {
+    /** Completes once the next gateway would know where its records with keys go. */
+    private CompletableFuture<Void> take(Request request) {
         last = request;
         isLastNoted = false;
         request.batches.forEach((partition, batch) -> {
@@ -455,9 +468,11 @@ private CompletableFuture<Void> take(Request request) {
                 store.abandonNumbers(partition, batch);
             }
         });
-        if (request.keyed == null || keepsItsNumbers || keepsItsKeys) { return DONE; }
-request.sharesPlacing = movedKeys.onSent(request.keyed);
-return store.setMarkIfPossible(request.keyed.records(), new Mark(request.keyed.layout(), 0).encode());
+        if (request.keyed == null || keepsItsNumbers || keepsItsKeys) {
+            return DONE;
+        }
+        request.sharesPlacing = movedKeys.onSent(request.keyed);
+        return store.setMarkIfPossible(request.keyed.records(), new Mark(request.keyed.layout(), 0).encode());
     }
 
     private static ApiException mayBeElsewhere() {

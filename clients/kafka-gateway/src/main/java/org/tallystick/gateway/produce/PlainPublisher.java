@@ -1,12 +1,11 @@
 package org.tallystick.gateway.produce;
 
-import org.tallystick.gateway.wire.QuorumCheck;
-import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.Register;
@@ -18,6 +17,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.QuorumCheck;
 import org.tallystick.ledger.log.PublisherId;
 
 /**
@@ -72,7 +72,8 @@ final class PlainPublisher {
         Publisher used = claimed == null ? unclaimed : claimed;
         Long lapses = quorum.lapses();
         if (!lapses.equals(askedAfter.put(partition, lapses)) && used != null) {
-            CompletableFuture<?> asked = quorum.confirmUnlessAppEnds(hasAppEnded).thenCompose(_ -> used.nextSequence(partition));
+            CompletableFuture<?> asked =
+                    quorum.confirmUnlessAppEnds(hasAppEnded).thenCompose(_ -> used.nextSequence(partition));
             var _ = keepAhead(partition, CompletableFuture.allOf(asked, ahead.getOrDefault(partition, asked)));
         }
     }

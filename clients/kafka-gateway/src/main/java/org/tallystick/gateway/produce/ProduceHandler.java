@@ -72,7 +72,7 @@ public final class ProduceHandler {
     private final ServingClaim claim;
     private final ClaimCheck claimCheck;
     private final PlainPublisher plainPublisher;
-private final PlainProducers plain;
+    private final PlainProducers plain;
 
     private final ScheduledExecutorService thread;
     private final Duration producerIdle;
@@ -84,7 +84,7 @@ private final PlainProducers plain;
         this.app = app;
         this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
         this.plainPublisher = new PlainPublisher(app.client(), claim, thread);
-this.plain = new PlainProducers(plainPublisher::publish, thread);
+        this.plain = new PlainProducers(plainPublisher::publish, thread);
         this.claim = claim;
         this.claimCheck = new ClaimCheck(app, claim);
         this.thread = thread;
@@ -168,7 +168,7 @@ this.plain = new PlainProducers(plainPublisher::publish, thread);
                 return CompletableFuture.failedFuture(new InvalidRequiredAcksException("acks is 0, 1 or all."));
             }
             movedRetries.onClientId(clientId);
-var call = new Call(
+            var call = new Call(
                     software,
                     clientId,
                     Deadline.of(request, beganAtNanos),
@@ -334,7 +334,10 @@ var call = new Call(
     private CompletableFuture<Void> preparePlain(TopicPartition partition, int group, Deadline deadline) {
         CompletableFuture<Void> confirmed = claimCheck.confirm(group, deadline);
         return deadline.isNever()
-                ? confirmed.thenRunAsync(() -> plainPublisher.holdBackAfterALapse(partition, app.quorumOf(group, thread), claimCheck::isOver), thread)
+                ? confirmed.thenRunAsync(
+                        () -> plainPublisher.holdBackAfterALapse(
+                                partition, app.quorumOf(group, thread), claimCheck::isOver),
+                        thread)
                 : confirmed;
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.gateway.produce;
 
-import org.apache.kafka.common.errors.UnknownServerException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
@@ -135,12 +135,12 @@ final class ProducerState {
     private long nextPosition;
 
     /** The position after the last batch of the epoch that this process has acknowledged, or -1. */
-private long acknowledgedUpTo = -1;
+    private long acknowledgedUpTo = -1;
 
-/** Whether the log has been found to lack records of the epoch that were acknowledged. */
-private boolean hasLostRecords;
+    /** Whether the log has been found to lack records of the epoch that were acknowledged. */
+    private boolean hasLostRecords;
 
-private short latestEpochSeen = -1;
+    private short latestEpochSeen = -1;
 
     /** Of that epoch. Null until a batch has come. */
     private @Nullable FirstSequence firstSeen;
@@ -346,7 +346,8 @@ private short latestEpochSeen = -1;
                 recent = new RecentBatches();
                 sole = new SoleBatches();
                 loggedAsNewAtMillis = 0;
-acknowledgedUpTo = -1; hasLostRecords = false;
+                acknowledgedUpTo = -1;
+                hasLostRecords = false;
                 runs.clear();
                 epoch = batch.epoch();
                 nextPosition = isKnown ? 0 : firstSeen().get();
@@ -736,7 +737,10 @@ acknowledgedUpTo = -1; hasLostRecords = false;
                 .thenCompose(outcome -> onceTriesAreKnown(batch, outcome))
                 .thenApply(outcome -> {
                     if (outcome.error() != null) {
-                        onFailed(run, position, outcome); requireNoLossBefore(position, batch, outcome.error()); } else { acknowledgedUpTo = Math.max(acknowledgedUpTo, end);
+                        onFailed(run, position, outcome);
+                        requireNoLossBefore(position, batch, outcome.error());
+                    } else {
+                        acknowledgedUpTo = Math.max(acknowledgedUpTo, end);
                         nextPosition = Math.max(nextPosition, end);
                         if (!outcome.receipts().isEmpty()
                                 && ids.isOwn(outcome.receipts().getLast())) {
@@ -817,11 +821,13 @@ acknowledgedUpTo = -1; hasLostRecords = false;
         }
         hasLostRecords |= acknowledgedUpTo >= 0
                 ? position <= acknowledgedUpTo
-                : firstSeen().isCertain() && batch.firstSequence() == firstSeen().get();
+                : firstSeen().isCertain()
+                        && batch.firstSequence() == firstSeen().get();
         boolean isUnsent = KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException;
         if (hasLostRecords && (!isUnsent || batch.sender() == ClientSoftware.OTHER)) {
-            throw new UnknownServerException("A recovery has lost acknowledged records before this batch, so it cannot follow them."
-                    + " `tally recover list` shows what was lost. If this error persists, restart the producer.");
+            throw new UnknownServerException(
+                    "A recovery has lost acknowledged records before this batch, so it cannot follow them."
+                            + " `tally recover list` shows what was lost. If this error persists, restart the producer.");
         }
     }
 

@@ -12,9 +12,11 @@ public final class MirrorMakerIds {
         return clientId.endsWith("|checkpoint-target-admin");
     }
 
-    public static boolean createsCopies(String clientId) { return clientId.endsWith("|replication-target-admin"); }
+    public static boolean createsCopies(String clientId) {
+        return clientId.endsWith("|replication-target-admin");
+    }
 
-/** Under Connect its connector can have any name, so all sources count. */
+    /** Under Connect its connector can have any name, so all sources count. */
     public static boolean copiesRecords(String clientId) {
         return clientId.startsWith("connector-producer-");
     }

@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
@@ -22,9 +23,15 @@ import org.tallystick.ledger.governance.Topic;
 public final class PlainCopies {
     private static final Logger LOG = LoggerFactory.getLogger(PlainCopies.class);
 
-    /** What follows the job's name in those of its topics. */
-    private static final Pattern OF_STREAMS =
-            Pattern.compile("-.*-(changelog|repartition|(?i:subscription-(registration|response)(-\\d+)?-topic))");
+    private static final String ENDING =
+            "-(changelog|repartition|(?i:subscription-(registration|response)(-\\d+)?-topic))";
+    private static final Pattern OF_ANY_JOB = Pattern.compile(".*" + ENDING);
+
+    /** What follows a job's name in those of its topics. With further hyphens, one could belong to a job with a longer name. */
+    private static final Pattern OF_STREAMS = Pattern.compile("-([^-]+|K(STREAM|TABLE)-.*)" + ENDING);
+
+    /** The IDs of one Streams process's clients have the same beginning. */
+    private static final Pattern STREAMS_CLIENT = Pattern.compile("(.+)-(StreamThread-.*|global-consumer)");
 
     private static final Pattern OF_SPRING = Pattern.compile("(.+)(-dlt|\\.DLT|-retry(-\\d+)?)");
     private static final String CONNECTS_DEAD_LETTERS = "connector-dlq-producer-";
@@ -56,10 +63,24 @@ public final class PlainCopies {
         return !copies.isEmpty();
     }
 
-    /** @throws PolicyViolationException if the topic is plain, and one of them may be an encrypted topic's dead letter */
+    /** Notes a Streams process that reads an encrypted topic. */
+    public static void onFetch(FetchRequest request, String clientId, GatewayApp app) {
+        Matcher client = STREAMS_CLIENT.matcher(clientId);
+        if (client.matches() && request.data().topics().stream().anyMatch(source -> isSecret(source.topic(), app))) {
+            app.readersOfSecrets.put(client.group(1), true);
+        }
+    }
+
+    /** @throws PolicyViolationException if the topic is plain, and one of them may be a framework's copy of an encrypted record */
     public static void requireNoneIn(List<Content> records, Topic topic, String clientId, GatewayApp app) {
         if (!isExposed(topic, app)) {
             return;
+        }
+        Matcher client = STREAMS_CLIENT.matcher(clientId);
+        if (client.matches()
+                && app.readersOfSecrets.get(client.group(1)) != null
+                && OF_ANY_JOB.matcher(topic.name()).matches()) {
+            throw new PolicyViolationException(reasonAgainst(topic));
         }
         Matcher derived = OF_SPRING.matcher(topic.name());
         boolean isSecretUnlessItSays = clientId.startsWith(CONNECTS_DEAD_LETTERS)

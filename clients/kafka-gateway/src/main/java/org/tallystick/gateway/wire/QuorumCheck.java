@@ -35,8 +35,8 @@ public final class QuorumCheck {
     private long trustedUntilNanos;
     private long wantedAtNanos;
     private CompletableFuture<Void> patientVerdict = verdict;
-private long lapses;
-private boolean isAsking;
+    private long lapses;
+    private boolean isAsking;
     private boolean isSuspected;
     private long suspectedAtNanos;
 
@@ -113,7 +113,7 @@ private boolean isAsking;
         CompletableFuture<Void> awaited;
         synchronized (this) {
             lapses = lapses();
-trustedUntilNanos = clockNanos.getAsLong() + TRUSTED_NANOS;
+            trustedUntilNanos = clockNanos.getAsLong() + TRUSTED_NANOS;
             isSuspected = false;
             awaited = verdict;
             verdict = CompletableFuture.completedFuture(null);

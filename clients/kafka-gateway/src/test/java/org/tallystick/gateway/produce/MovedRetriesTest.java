@@ -496,8 +496,7 @@ class MovedRetriesTest implements MovedRetries.Store {
         sequences[0] = 0;
         attempt(first);
 
-        assertThat(log.values())
-                .containsExactlyInAnyOrder("a", "b");
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
     }
 
     @Test
@@ -595,7 +594,8 @@ class MovedRetriesTest implements MovedRetries.Store {
         pingSlowly();
 
         assertThat(log).hasSize(20);
-        assertThat(refusals).isZero(); assertThat(marks).hasSize(1);
+        assertThat(refusals).isZero();
+        assertThat(marks).hasSize(1);
     }
 
     @Test
@@ -767,10 +767,12 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     @Override
-    public CompletableFuture<Void> setMarkIfPossible(long key, byte[] value) { return setMark(key, value); }
+    public CompletableFuture<Void> setMarkIfPossible(long key, byte[] value) {
+        return setMark(key, value);
+    }
 
-@Override
-public void removeMark(long key) {
+    @Override
+    public void removeMark(long key) {
         marks.remove(key);
     }
 }

@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.apache.kafka.common.errors.InvalidConfigurationException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.junit.jupiter.api.AfterAll;
@@ -69,7 +69,8 @@ class AppsOfAGatewayTest {
 
     @Test
     void mirrorMakerDoesNotCopyALimitThatCountsCompressedBytes() throws Exception {
-        try (var admin = Admin.create(rig.settings("client.id=old->exchange|MirrorSourceConnector|replication-target-admin"))) {
+        try (var admin =
+                Admin.create(rig.settings("client.id=old->exchange|MirrorSourceConnector|replication-target-admin"))) {
             assertThatThrownBy(() -> create(admin, "copy", Map.of("retention.bytes", "8388608")))
                     .hasCauseInstanceOf(InvalidConfigurationException.class);
 

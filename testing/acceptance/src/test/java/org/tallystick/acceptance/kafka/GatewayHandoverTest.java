@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.tallystick.acceptance.client.NarrowLink;
 import org.tallystick.client.model.Message;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.RosterFile;
+import org.tallystick.knownbugs.KnownBug;
 
 /** An app passes between gateways that both still run, or that cannot see each other. */
 @SuppressWarnings("NullAway.Init")
@@ -145,18 +145,24 @@ class GatewayHandoverTest {
     /** It has no connection to the standby, and its question for the leader times out too. It connects again before it asks again. */
     @KnownBug("KC-18")
     @Test
-    void soDoesOneThatPausesLongerBetweenTriesThanBetweenConnections() throws Exception { String topic = rig.topic(2);
+    void soDoesOneThatPausesLongerBetweenTriesThanBetweenConnections() throws Exception {
+        String topic = rig.topic(2);
         try (var first = rig.startGateway(one, app, cluster).awaitOutput("ready:");
                 var producer = rig.producer(
-                        atTheFirst, "request.timeout.ms=8000", "delivery.timeout.ms=15500", "metadata.max.age.ms=2000", "retry.backoff.ms=5000")) { producer.send(new ProducerRecord<>(topic, "before")).get();
+                        atTheFirst,
+                        "request.timeout.ms=8000",
+                        "delivery.timeout.ms=15500",
+                        "metadata.max.age.ms=2000",
+                        "retry.backoff.ms=5000")) {
+            producer.send(new ProducerRecord<>(topic, "before")).get();
             try (var _ = rig.startGateway(other, app, cluster).awaitOutput("ready:")) {
                 first.signal("STOP");
 
                 var stuck = producer.send(new ProducerRecord<>(topic, 0, null, "stuck"));
-Thread.sleep(Duration.ofSeconds(9));
-producer.send(new ProducerRecord<>(topic, 1, null, "in the pause"));
+                Thread.sleep(Duration.ofSeconds(9));
+                producer.send(new ProducerRecord<>(topic, 1, null, "in the pause"));
 
-assertThat(stuck).succeedsWithin(GatewayRig.PATIENCE);
+                assertThat(stuck).succeedsWithin(GatewayRig.PATIENCE);
             }
         }
     }

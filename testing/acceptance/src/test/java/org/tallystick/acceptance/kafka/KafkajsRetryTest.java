@@ -336,13 +336,15 @@ class KafkajsRetryTest {
 
     /** Its connection closes in place of the answer. The key then belongs to a new partition, where kafkajs makes its five retries. */
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aRecordWithAKeyIsLoggedOnceThoughItsTopicGrowsBeforeTheRetry(boolean isKilled) throws IOException {
+    @ValueSource(booleans = {false, true})
+    void aRecordWithAKeyIsLoggedOnceThoughItsTopicGrowsBeforeTheRetry(boolean isKilled) throws IOException {
         String topic = gatewayRig.name("private");
         gatewayRig.client.createTopic(topic, 2).join();
         produceWithKeys(topic, "pay", Map.of(0, 0));
         gatewayRig.client.growTopic(topic, 7).join();
-if (isKilled) { gatewayRig.killAndRestartGateway(); }
+        if (isKilled) {
+            gatewayRig.killAndRestartGateway();
+        }
 
         for (int retry = 0; retry < 5; retry++) {
             produceWithKeys(topic, "pay", Map.of(5, 0));

@@ -192,10 +192,11 @@ class LibrariesThroughFaultsTest {
         Thread.sleep(Duration.ofSeconds(12));
         goOn("while the standby is " + fault);
         standby.recoverFrom(fault);
-        }
+    }
 
-/** kafkajs and Java's producer can stay with a frozen holder, so that fault has the marked tests of GW-402 and KC-18. */
-private void strikeEach(Fault fault) throws Exception { strikeTheStandby(fault);
+    /** kafkajs and Java's producer can stay with a frozen holder, so that fault has the marked tests of GW-402 and KC-18. */
+    private void strikeEach(Fault fault) throws Exception {
+        strikeTheStandby(fault);
         holder.suffer(fault);
         goOn("while the holder is " + fault);
         standby.gateway.awaitOutput("This gateway serves");

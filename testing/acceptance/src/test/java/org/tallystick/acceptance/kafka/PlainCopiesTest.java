@@ -57,6 +57,22 @@ class PlainCopiesTest {
     }
 
     @Test
+    void aChangelogThatMayBeAnotherJobsStopsOnlyAJobThatWritesThere() throws Exception {
+        var copy = new ProducerRecord<String, String>("billing-report-totals-changelog", "total");
+        rig.client.createTopic(copy.topic(), 1).join();
+        send(new ProducerRecord<>("secrets", "secret"));
+
+        askForOffsets("billing", "secrets", rig.port);
+        try (var consumer = rig.consumer("client.id=billing-global-consumer", "auto.offset.reset=earliest")) {
+            consumer.assign(Set.of(new TopicPartition("secrets", 0)));
+            GatewayRig.poll(consumer, 1);
+        }
+
+        send(copy, "client.id=billing-report-StreamThread-1-producer");
+        assertThatItIsRefused(copy, "client.id=billing-StreamThread-1-producer");
+    }
+
+    @Test
     void aDeadLetterIsRefusedIfItMayBeASecret() throws Exception {
         assertThatItIsRefused(deadLetter("kafka_dlt-original-topic", "secrets"));
         assertThatItIsRefused(deadLetter("__connect.errors.topic", "secrets"), OF_CONNECT);

@@ -1,8 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.tallystick.client.model.Message;
-import org.tallystick.ledger.governance.CreateTopic;
-import org.tallystick.node.local.Founding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +10,9 @@ import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.model.Message;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.node.local.Founding;
 
 /** A recovery loses all that a gateway had logged in some topics, and none of its claim, which lies in another group of nodes. */
 @Timeout(400)
@@ -23,11 +23,15 @@ class ProducersThroughALossTest {
         try (var rig = GatewayRig.withNodesInThisJvm(folder);
                 var client = new RawKafkaClient(rig.port);
                 var unanswered = rig.producer("acks=0", "enable.idempotence=false")) {
-            List.of("orders", "readings").forEach(topic -> rig.client.createTopic(new CreateTopic(topic, 1).inGroups(List.of(1))).join());
+            List.of("orders", "readings")
+                    .forEach(topic -> rig.client
+                            .createTopic(new CreateTopic(topic, 1).inGroups(List.of(1)))
+                            .join());
             BackupsOfGroupOne.backUp(rig);
             client.introduceAs("librdkafka");
             // The second takes the first one's publisher ID over, so even the numbers before its run are lost.
-            assertThat(List.of(send(client, 1, 0, 0, "lost"), send(client, 2, 0, 0, "lost too"))).containsExactly("0", "1");
+            assertThat(List.of(send(client, 1, 0, 0, "lost"), send(client, 2, 0, 0, "lost too")))
+                    .containsExactly("0", "1");
             unanswered.send(new ProducerRecord<>("readings", "lost"));
             GatewayRig.until("it was logged", () -> !rig.log("readings").isEmpty());
 
@@ -37,12 +41,15 @@ class ProducersThroughALossTest {
             assertThat(send(client, 2, 1, 0, "new")).isEqualTo("0");
             unanswered.send(new ProducerRecord<>("readings", "new"));
             GatewayRig.until(
-                    "it was logged or dropped", () -> !rig.log("readings").isEmpty() || rig.gatewayLog().contains("acks=0 failed"));
+                    "it was logged or dropped",
+                    () -> !rig.log("readings").isEmpty() || rig.gatewayLog().contains("acks=0 failed"));
             assertThat(rig.log("readings")).map(Message::text).containsExactly("new");
         }
     }
 
-    private static String send(RawKafkaClient client, long producer, int epoch, int sequence, String value) throws IOException {
-        return client.produceUntilSettled("orders", 0, RawKafkaClient.records(Compression.NONE, producer, epoch, sequence, value));
+    private static String send(RawKafkaClient client, long producer, int epoch, int sequence, String value)
+            throws IOException {
+        return client.produceUntilSettled(
+                "orders", 0, RawKafkaClient.records(Compression.NONE, producer, epoch, sequence, value));
     }
 }

@@ -136,7 +136,7 @@ class RegisterBudgetsTest {
     void aBatchBeyondTheBudgetHasAnUnknownOutcomeAndIsLoggedOnceWhenThereIsRoom() throws Exception {
         String full = gatewayRig.topic(1);
         int budget = PublisherRules.LEAST_USUAL_BUDGET / 2 - 1;
-fixBudget(full, budget);
+        fixBudget(full, budget);
         for (int instance = 0; instance < budget; instance++) {
             try (var publisher = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT.withInstance(instance))) {
                 publisher.send(OutgoingMessage.of(full, new byte[0])).join();
@@ -200,5 +200,5 @@ fixBudget(full, budget);
                             true)
                     .join();
         }
-}
+    }
 }

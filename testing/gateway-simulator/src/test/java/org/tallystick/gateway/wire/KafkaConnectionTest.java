@@ -1,6 +1,5 @@
 package org.tallystick.gateway.wire;
 
-import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -26,6 +25,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.simulator.world.SimulatedMembers;
 
@@ -99,7 +99,9 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
     void aUserCannotHaveHundredsOfListsOfAllTopicsBuiltAtOnceWithoutPayingForThem() {
         long freeAtFirst = shares.freeBytes();
 
-        IntStream.range(0, 200).forEach(_ -> send(ApiKeys.METADATA, 1, ByteBuffer.allocate(Integer.BYTES).putInt(0, -1)));
+        IntStream.range(0, 200)
+                .forEach(_ -> send(
+                        ApiKeys.METADATA, 1, ByteBuffer.allocate(Integer.BYTES).putInt(0, -1)));
 
         // Each list of 6,000 partitions takes about that much.
         assertThat(freeAtFirst - shares.freeBytes()).isGreaterThanOrEqualTo((answers.size() - 1L) * Limits.MIB / 2);
