@@ -8,12 +8,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -45,6 +48,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AppSet;
@@ -359,6 +363,40 @@ class ResumedOffsetsTest {
 
             assertThat(resumedOffset(new TopicPartition(ORDERS.topic(), 1))).isEqualTo(-1);
         }
+    }
+
+    /** Like librdkafka in a partition from which it has had no record, this consumer commits nothing. */
+    @Test
+    @KnownBug("GW-805")
+    void aRunningGroupWithoutACommitKeepsItsPlaceWhenTheGatewayRestarts() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        var partition = new org.apache.kafka.common.TopicPartition(ORDERS.topic(), 0);
+        var starts = new ArrayList<Long>();
+        try (var consumer = consumer()) {
+            consumer.subscribe(List.of(ORDERS.topic()), new ConsumerRebalanceListener() {
+                @Override
+                public void onPartitionsRevoked(Collection<org.apache.kafka.common.TopicPartition> partitions) {}
+
+                @Override
+                public void onPartitionsAssigned(Collection<org.apache.kafka.common.TopicPartition> partitions) {
+                    starts.add(consumer.position(partition, GatewayRig.PATIENCE));
+                    consumer.pause(partitions);
+                }
+            });
+            for (int assignments : List.of(1, 2)) {
+                try (var _ = gatewayOf(profile)) {
+                    GatewayRig.until(
+                            "it had its partition",
+                            () -> consumer.poll(Duration.ofMillis(50)).isEmpty() && starts.size() >= assignments);
+                    if (assignments == 2) {
+                        consumer.close();
+                    }
+                }
+                publish(1);
+            }
+        }
+
+        assertThat(starts).containsOnly(0L);
     }
 
     private Map<String, Object> settingsOf(String clientId) {
