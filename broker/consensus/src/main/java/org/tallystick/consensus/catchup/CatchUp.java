@@ -282,6 +282,7 @@ public final class CatchUp {
     }
 
     private void fetchFrom(Peer peer) {
+if (!core.takesHistory()) { return; }
         var asked = new ArrayList<Partition>();
         long reservationMicros = reservationMicros();
         Peer.Claim governance = peer.claims.get(Catalog.GOVERNANCE_PARTITION);
