@@ -550,6 +550,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-10](bug-kb-10.md) | KB-10: an expelled member kept its node in a group that was added meanwhile |
 | [bug-ops-210](bug-ops-210.md) | OPS-210: a charter brought a retired node key back |
 | [bug-kb-4](bug-kb-4.md) | KB-4: one damaged block made a recovery lose intact messages unseen |
+| [bug-ops-702](bug-ops-702.md) | OPS-702: a new member is charged for its predecessor's messages (open) |
 | [bug-kb-5](bug-kb-5.md) | KB-5: a recovery's signers must choose between two rival locks (open) |
 | [bug-kb-6](bug-kb-6.md) | KB-6: liars disputed or misstated what an earlier recovery kept |
 | [bug-kb-7](bug-kb-7.md) | KB-7: liars with retired authority keys completed a plan that was never enacted |

@@ -1,5 +1,9 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.SetLimit;
+import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -36,7 +40,12 @@ class SuccessorTest {
     SuccessorTest() {
         group.createPartitions(1);
         heightBeforeTheChange = witness.height(Catalog.GOVERNANCE_PARTITION);
-        SigningKey authority = SigningKey.generate(new Random(2));
+        giveTheSeatToANewcomer(group);
+newcomers = group.firstSlices(SEAT, PARTITION, IntStream.of(0), new byte[1]);
+}
+
+private static void giveTheSeatToANewcomer(MemoryGroup group) {
+SigningKey authority = SigningKey.generate(new Random(2));
         var change = new SeatChange(1, SEAT, new Member("newcomer", authority.verifyingKey()), false, List.of());
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(new ChangeSeat(change)));
         group.govern(new Enactment(
@@ -45,7 +54,6 @@ class SuccessorTest {
                         .mapToObj(member -> group.vote(motion, member, true))
                         .toList()));
         group.authorities.set(SEAT, authority);
-        newcomers = group.firstSlices(SEAT, PARTITION, IntStream.of(0), new byte[1]);
     }
 
     @Test
@@ -77,7 +85,26 @@ class SuccessorTest {
         assertThat(group.latest.memberNameIn(logged.header().epoch(), SEAT)).isEqualTo("newcomer");
     }
 
-    /** A connection brings a change of the roster sooner than the governance log does. */
+    @Test
+@KnownBug("OPS-702")
+void theNewcomerIsNotChargedForItsPredecessorsMessages() {
+var used = new MemoryGroup(7);
+used.createPartitions(1);
+used.enact(new SetLimit(Limit.RETAINED_BYTES, "", 8 * Limits.MIB));
+MemoryGroup.Host home = used.hosts.get(3);
+for (int app = 0; app < 8; app++) {
+home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(1 + app), new byte[Limits.MIB]));
+used.runFor(SECOND);
+}
+giveTheSeatToANewcomer(used);
+
+home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(0), new byte[1]));
+used.runFor(SECOND);
+
+assertThat(home.refusals).isEmpty();
+}
+
+/** A connection brings a change of the roster sooner than the governance log does. */
     @Test
     void aGroupWhoseGovernanceLogLacksTheChangeAsksTheNewcomerToWaitAndBlamesNoLeader() {
         var lagging = new MemoryGroup(7);
