@@ -315,6 +315,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-client-90](bug-new-client-90.md) | NEW-CLIENT-90: a subscriber refused for ever the batches that a later recovery had brought back |
 | [bug-new-client-100](bug-new-client-100.md) | NEW-CLIENT-100: a client that is one change behind takes forged proofs |
 | [bug-new-client-102](bug-new-client-102.md) | NEW-CLIENT-102: liars who vouched for a wrong clock let messages overtake a refused one |
+| [bug-new-client-110](bug-new-client-110.md) | NEW-CLIENT-110: a question to all members waited minutes for one that was silent |
 | [bug-new-client-103](bug-new-client-103.md) | NEW-CLIENT-103: partitions that were dated ahead held up all of a publisher's others |
 | [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept |
 | [a-used-up-count-of-saves](a-used-up-count-of-saves.md) | A thief used up a group's count of saves, and the next save under a fresh key spoilt its positions for good |

@@ -1,5 +1,8 @@
 package org.tallystick.client.engine.route;
 
+import org.tallystick.client.engine.time.ClientTimings;
+import java.util.HashSet;
+import java.util.Set;
 import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
@@ -39,7 +42,15 @@ public final class QuorumQuery {
     private final int quorum;
     private final Map<Integer, MemberQuestion> questionsByMember = new TreeMap<>();
 
-    private int outstanding;
+    
+/** By member, how to ask again one that was down or catching up. */
+private final Map<Integer, Runnable> unheard = new TreeMap<>();
+
+private final Scheduler.Alarm askUnheard;
+
+/** The members that have yet to answer, or to fail, for the first time. */
+private final Set<Integer> outstanding = new HashSet<>();
+
     private boolean isDone;
 
     private QuorumQuery(Route route, IntConsumer whenDone) {
@@ -47,7 +58,8 @@ public final class QuorumQuery {
         this.counted = new AnswersByKey<>(route);
         this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
         this.timeout = scheduler.alarm(this::onTimeout);
-        this.quorum = route.members.quorum();
+        this.askUnheard = scheduler.alarm(this::askUnheard);
+this.quorum = route.members.quorum();
     }
 
     /** Waits for a quorum of answers. */
@@ -153,14 +165,11 @@ public final class QuorumQuery {
             query.finish();
             return;
         }
-        query.outstanding = route.members.all().size();
+        query.outstanding.addAll(route.members.all());
         long retryUntilMicros = route.scheduler.now() + MAX_PATIENCE_MICROS;
         for (int member : route.members.all()) {
             query.askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
-                try { // P7: a member that is catching up may describe itself, but not the log.
-                    boolean counts = !query.isDone
-                            && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
-                    if (counts && answer != null && check.accept(member, answer)) {
+                try { if (!query.isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {
                         if (isCounted(route, answer) && !link.isUnconfirmed()) {
                             query.counted.add(member, true);
                         }
@@ -170,7 +179,8 @@ public final class QuorumQuery {
                         }
                     }
                 } finally {
-                    if (isEnough.test(query.answers()) || --query.outstanding == 0) {
+                    query.outstanding.remove(member);
+if (isEnough.test(query.answers()) || query.outstanding.isEmpty()) {
                         query.finish();
                     }
                 }
@@ -201,6 +211,10 @@ public final class QuorumQuery {
                     && failed.problem() == QueryError.UNKNOWN_PARTITION
                     && route.scheduler.now() < retryUntilMicros;
             if (isDone || !(owesProof || isEarly)) {
+if (!isDone && (answer == null || !isHeeded(link, answer))) {
+unheard.put(member, () -> { if (!route.isOffline()) { askMember(route, member, question, retryUntilMicros, false, then); } });
+askUnheard.setIn(2 * ClientTimings.TIMEOUT_MICROS);
+}
                 then.accept(link, answer);
                 return;
             }
@@ -220,7 +234,19 @@ public final class QuorumQuery {
         questionsByMember.put(member, asked);
     }
 
-    /** A member's time starts when its question is sent. It is waited for only while it can still make up a quorum (P5). */
+    /** P8: on a slow line the member in use may be silent for minutes, and a quorum may have come back meanwhile. */
+private void askUnheard() {
+List<Runnable> due = List.copyOf(unheard.values());
+unheard.clear();
+due.forEach(Runnable::run);
+}
+
+/** P7: a member that is catching up may describe itself, but not the log. */
+private static boolean isHeeded(Link link, ToClient answer) {
+return link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status;
+}
+
+/** A member's time starts when its question is sent. It is waited for only while it can still make up a quorum (P5). */
     private void onTimeout() {
         long keptBack = questionsByMember.values().stream()
                 .filter(question -> question.isKeptBack(SLOW_RETRY_MICROS))
@@ -236,6 +262,7 @@ public final class QuorumQuery {
         if (!isDone) {
             isDone = true;
             timeout.cancel();
+askUnheard.cancel();
             questionsByMember.values().forEach(MemberQuestion::withdraw);
             whenDone.accept(answers());
         }
