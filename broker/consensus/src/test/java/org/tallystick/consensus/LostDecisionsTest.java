@@ -184,7 +184,7 @@ class LostDecisionsTest {
         InvocationHandler answers = (_, method, arguments) -> switch (method.getName()) {
             case "height" -> survivor.height((int) arguments[0]);
             case "startHeight" -> 0L;
-case "salvage" -> Optional.empty();
+            case "salvage" -> Optional.empty();
             case "read" -> {
                 if (damaged.contains((int) arguments[0])) {
                     throw new DamagedHistoryException("A bit has flipped", null);

@@ -1,9 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.governance.Limit;
-import org.tallystick.ledger.governance.SetLimit;
-import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,13 +8,17 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
 import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.Member;
@@ -41,11 +41,11 @@ class SuccessorTest {
         group.createPartitions(1);
         heightBeforeTheChange = witness.height(Catalog.GOVERNANCE_PARTITION);
         giveTheSeatToANewcomer(group);
-newcomers = group.firstSlices(SEAT, PARTITION, IntStream.of(0), new byte[1]);
-}
+        newcomers = group.firstSlices(SEAT, PARTITION, IntStream.of(0), new byte[1]);
+    }
 
-private static void giveTheSeatToANewcomer(MemoryGroup group) {
-SigningKey authority = SigningKey.generate(new Random(2));
+    private static void giveTheSeatToANewcomer(MemoryGroup group) {
+        SigningKey authority = SigningKey.generate(new Random(2));
         var change = new SeatChange(1, SEAT, new Member("newcomer", authority.verifyingKey()), false, List.of());
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(new ChangeSeat(change)));
         group.govern(new Enactment(
@@ -86,25 +86,25 @@ SigningKey authority = SigningKey.generate(new Random(2));
     }
 
     @Test
-@KnownBug("OPS-702")
-void theNewcomerIsNotChargedForItsPredecessorsMessages() {
-var used = new MemoryGroup(7);
-used.createPartitions(1);
-used.enact(new SetLimit(Limit.RETAINED_BYTES, "", 8 * Limits.MIB));
-MemoryGroup.Host home = used.hosts.get(3);
-for (int app = 0; app < 8; app++) {
-home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(1 + app), new byte[Limits.MIB]));
-used.runFor(SECOND);
-}
-giveTheSeatToANewcomer(used);
+    @KnownBug("OPS-702")
+    void theNewcomerIsNotChargedForItsPredecessorsMessages() {
+        var used = new MemoryGroup(7);
+        used.createPartitions(1);
+        used.enact(new SetLimit(Limit.RETAINED_BYTES, "", 8 * Limits.MIB));
+        MemoryGroup.Host home = used.hosts.get(3);
+        for (int app = 0; app < 8; app++) {
+            home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(1 + app), new byte[Limits.MIB]));
+            used.runFor(SECOND);
+        }
+        giveTheSeatToANewcomer(used);
 
-home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(0), new byte[1]));
-used.runFor(SECOND);
+        home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(0), new byte[1]));
+        used.runFor(SECOND);
 
-assertThat(home.refusals).isEmpty();
-}
+        assertThat(home.refusals).isEmpty();
+    }
 
-/** A connection brings a change of the roster sooner than the governance log does. */
+    /** A connection brings a change of the roster sooner than the governance log does. */
     @Test
     void aGroupWhoseGovernanceLogLacksTheChangeAsksTheNewcomerToWaitAndBlamesNoLeader() {
         var lagging = new MemoryGroup(7);

@@ -282,7 +282,9 @@ public final class CatchUp {
     }
 
     private void fetchFrom(Peer peer) {
-if (!core.takesHistory()) { return; }
+        if (!core.takesHistory()) {
+            return;
+        }
         var asked = new ArrayList<Partition>();
         long reservationMicros = reservationMicros();
         Peer.Claim governance = peer.claims.get(Catalog.GOVERNANCE_PARTITION);

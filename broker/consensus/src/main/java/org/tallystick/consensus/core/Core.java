@@ -427,9 +427,11 @@ public final class Core {
     }
 
     /** See {@link Recoveries#isConfirmed}. */
-public boolean takesHistory() { return recoveries.isConfirmed(); }
+    public boolean takesHistory() {
+        return recoveries.isConfirmed();
+    }
 
-/** True if the member's word on a recovery keeps this replica from counting it towards its catching up or its rejoining. */
+    /** True if the member's word on a recovery keeps this replica from counting it towards its catching up or its rejoining. */
     public boolean awaitsRecoveryOf(int member) {
         return (amnesia.isPresent() || !recoveries.isConfirmed()) && recoveries.isAhead(member);
     }

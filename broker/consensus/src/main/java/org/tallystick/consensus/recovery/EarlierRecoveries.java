@@ -18,7 +18,8 @@ import org.tallystick.ledger.roster.Roster;
 
 /**
  * What the reports prove of the recoveries before the one that is being planned. False bases would make empty nodes refuse the true
- * log (P8). So an account counts only if a quorum of authority keys in use has signed it, or if f + 1 reports give it.
+ * log (P8). So an account counts if a quorum of authority keys in use has signed it, or if f + 1 reports give it. Failing any such, retired
+ * keys count too, because a plan without the true account would pass off what was lost as kept (P2).
  */
 final class EarlierRecoveries {
     private final Roster roster;
@@ -26,6 +27,7 @@ final class EarlierRecoveries {
     private final int number;
     private final Map<Integer, RecoveryBases> stated = new TreeMap<>();
     private final List<RecoveryBases> signed = new ArrayList<>();
+    private final List<RecoveryBases> signedWithRetiredKeys = new ArrayList<>();
 
     EarlierRecoveries(Roster roster, int group, int number) {
         this.roster = roster;
@@ -35,10 +37,14 @@ final class EarlierRecoveries {
 
     void add(NodeReport report) {
         stated.put(report.member(), report.enacted());
-        if (report.approved() != null
-                && new SignedRecovery(report.approved(), report.enacted()).signersInUse(roster, group)
-                        >= roster.group(group).quorum()) {
+        if (report.approved() == null) {
+            return;
+        }
+        var shown = new SignedRecovery(report.approved(), report.enacted());
+        if (shown.signersInUse(roster, group) >= roster.group(group).quorum()) {
             addSigned(report.enacted());
+        } else if (shown.wasSignedByAQuorum(roster, group)) {
+            signedWithRetiredKeys.add(report.enacted());
         }
     }
 
@@ -103,14 +109,20 @@ final class EarlierRecoveries {
     }
 
     private List<RecoveryBases> provenAmong(Map<RecoveryBases, List<Integer>> accounts) {
-        return accounts.entrySet().stream()
+        List<RecoveryBases> sure = accounts.entrySet().stream()
                 .filter(account ->
-                        account.getValue().size() > roster.group(group).maxFaulty() || isSigned(account.getKey()))
+                        account.getValue().size() > roster.group(group).maxFaulty()
+                                || isAmong(signed, account.getKey()))
                 .map(Map.Entry::getKey)
                 .toList();
+        return sure.isEmpty()
+                ? accounts.keySet().stream()
+                        .filter(account -> isAmong(signedWithRetiredKeys, account))
+                        .toList()
+                : sure;
     }
 
-    private boolean isSigned(RecoveryBases account) {
-        return signed.stream().anyMatch(bases -> bases.only(account.number()).equals(Optional.of(account)));
+    private static boolean isAmong(List<RecoveryBases> plans, RecoveryBases account) {
+        return plans.stream().anyMatch(bases -> bases.only(account.number()).equals(Optional.of(account)));
     }
 }

@@ -104,7 +104,10 @@ public final class RecoveryReview {
         damaged.retainAll(outcome.unsupplied());
         mayNameThemselves.addAll(damaged);
         for (int member : outcome.unheeded()) {
-            if (shortcomings.putIfAbsent(member, "remembers an earlier recovery that nothing proves") == null) {
+            if (shortcomings.putIfAbsent(
+                            member,
+                            "remembers an earlier recovery that nothing proves (see docs/guides/recovery.md before you name it)")
+                    == null) {
                 mayNameThemselves.add(member);
             }
         }

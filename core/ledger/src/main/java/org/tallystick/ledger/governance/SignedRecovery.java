@@ -22,7 +22,7 @@ public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) imp
     }
 
     /** With keys of any epoch. */
-    boolean wasSignedByAQuorum(Roster roster, int group) {
+    public boolean wasSignedByAQuorum(Roster roster, int group) {
         RecoveryPlan plan = approved.plan();
         return plan.group() == group
                 && plan.number() == bases.number()

@@ -1,14 +1,13 @@
 package org.tallystick.client.engine.route;
 
-import org.tallystick.client.engine.time.ClientTimings;
-import java.util.HashSet;
-import java.util.Set;
 import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -16,6 +15,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
 import org.tallystick.client.engine.verify.KnownRecovery;
@@ -42,14 +42,13 @@ public final class QuorumQuery {
     private final int quorum;
     private final Map<Integer, MemberQuestion> questionsByMember = new TreeMap<>();
 
-    
-/** By member, how to ask again one that was down or catching up. */
-private final Map<Integer, Runnable> unheard = new TreeMap<>();
+    /** By member, how to ask again one that was down or catching up. */
+    private final Map<Integer, Runnable> unheard = new TreeMap<>();
 
-private final Scheduler.Alarm askUnheard;
+    private final Scheduler.Alarm askUnheard;
 
-/** The members that have yet to answer, or to fail, for the first time. */
-private final Set<Integer> outstanding = new HashSet<>();
+    /** The members that have yet to answer, or to fail, for the first time. */
+    private final Set<Integer> outstanding = new HashSet<>();
 
     private boolean isDone;
 
@@ -59,7 +58,7 @@ private final Set<Integer> outstanding = new HashSet<>();
         this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
         this.timeout = scheduler.alarm(this::onTimeout);
         this.askUnheard = scheduler.alarm(this::askUnheard);
-this.quorum = route.members.quorum();
+        this.quorum = route.members.quorum();
     }
 
     /** Waits for a quorum of answers. */
@@ -169,7 +168,8 @@ this.quorum = route.members.quorum();
         long retryUntilMicros = route.scheduler.now() + MAX_PATIENCE_MICROS;
         for (int member : route.members.all()) {
             query.askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
-                try { if (!query.isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {
+                try {
+                    if (!query.isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {
                         if (isCounted(route, answer) && !link.isUnconfirmed()) {
                             query.counted.add(member, true);
                         }
@@ -180,7 +180,7 @@ this.quorum = route.members.quorum();
                     }
                 } finally {
                     query.outstanding.remove(member);
-if (isEnough.test(query.answers()) || query.outstanding.isEmpty()) {
+                    if (isEnough.test(query.answers()) || query.outstanding.isEmpty()) {
                         query.finish();
                     }
                 }
@@ -211,10 +211,14 @@ if (isEnough.test(query.answers()) || query.outstanding.isEmpty()) {
                     && failed.problem() == QueryError.UNKNOWN_PARTITION
                     && route.scheduler.now() < retryUntilMicros;
             if (isDone || !(owesProof || isEarly)) {
-if (!isDone && (answer == null || !isHeeded(link, answer))) {
-unheard.put(member, () -> { if (!route.isOffline()) { askMember(route, member, question, retryUntilMicros, false, then); } });
-askUnheard.setIn(2 * ClientTimings.TIMEOUT_MICROS);
-}
+                if (!isDone && (answer == null || !isHeeded(link, answer))) {
+                    unheard.put(member, () -> {
+                        if (!route.isOffline()) {
+                            askMember(route, member, question, retryUntilMicros, false, then);
+                        }
+                    });
+                    askUnheard.setIn(2 * ClientTimings.TIMEOUT_MICROS);
+                }
                 then.accept(link, answer);
                 return;
             }
@@ -235,18 +239,18 @@ askUnheard.setIn(2 * ClientTimings.TIMEOUT_MICROS);
     }
 
     /** P8: on a slow line the member in use may be silent for minutes, and a quorum may have come back meanwhile. */
-private void askUnheard() {
-List<Runnable> due = List.copyOf(unheard.values());
-unheard.clear();
-due.forEach(Runnable::run);
-}
+    private void askUnheard() {
+        List<Runnable> due = List.copyOf(unheard.values());
+        unheard.clear();
+        due.forEach(Runnable::run);
+    }
 
-/** P7: a member that is catching up may describe itself, but not the log. */
-private static boolean isHeeded(Link link, ToClient answer) {
-return link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status;
-}
+    /** P7: a member that is catching up may describe itself, but not the log. */
+    private static boolean isHeeded(Link link, ToClient answer) {
+        return link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status;
+    }
 
-/** A member's time starts when its question is sent. It is waited for only while it can still make up a quorum (P5). */
+    /** A member's time starts when its question is sent. It is waited for only while it can still make up a quorum (P5). */
     private void onTimeout() {
         long keptBack = questionsByMember.values().stream()
                 .filter(question -> question.isKeptBack(SLOW_RETRY_MICROS))
@@ -262,7 +266,7 @@ return link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Sta
         if (!isDone) {
             isDone = true;
             timeout.cancel();
-askUnheard.cancel();
+            askUnheard.cancel();
             questionsByMember.values().forEach(MemberQuestion::withdraw);
             whenDone.accept(answers());
         }

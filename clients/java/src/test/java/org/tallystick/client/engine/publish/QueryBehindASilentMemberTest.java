@@ -1,12 +1,12 @@
 package org.tallystick.client.engine.publish;
 
-import java.util.ArrayList;
-import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.client.engine.ScriptedNode;
-import org.tallystick.client.engine.ScriptedExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.ledger.wire.ToNode;
 
 /** With a megabyte in flight, the member in use may be silent for minutes before it is left. The others were down when first asked. */
 class QueryBehindASilentMemberTest {
