@@ -19,4 +19,4 @@ In `RefusedCheckpointsTest`, messages of another topic were not acknowledged wit
 
 ## What is left
 
-Records that are pipelined behind a refused checkpoint still count, until their partition times out and changes its view. A checkpoint that somebody waits for, as after a change of keys, can still wait behind refused ones.
+Records that were pipelined behind a refused checkpoint still counted, and a checkpoint that somebody waited for could wait behind refused ones. That became [KB-21](bugs/bug-kb-21.md).

@@ -359,7 +359,7 @@ tests:
         alertname: TallystickDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
+            exp_annotations: {summary: "The node of a has found damaged or missing history.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
   - name: TallystickDiskDamaged fires on tallystick_scrub_damage_waiting
     interval: 1m
     input_series:
@@ -371,7 +371,7 @@ tests:
         alertname: TallystickDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
+            exp_annotations: {summary: "The node of a has found damaged or missing history.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
   - name: TallystickDiskDamaged fires on tallystick_disk_damaged_reads_total
     interval: 1m
     input_series:
@@ -383,7 +383,7 @@ tests:
         alertname: TallystickDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
+            exp_annotations: {summary: "The node of a has found damaged or missing history.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
   - name: TallystickDiskDamaged stays quiet
     interval: 1m
     input_series:

@@ -141,7 +141,7 @@ groups:
           or increase(tallystick_disk_damaged_reads_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The node of {{ $labels.member }} has found damage on its disk."
+          summary: "The node of {{ $labels.member }} has found damaged or missing history."
           runbook: docs/guides/operations.md#tallystickdiskdamaged
 
       - alert: TallystickColdStoreFailing

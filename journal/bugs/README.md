@@ -656,6 +656,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-404](bug-ops-404.md) | OPS-404: a recovery read each store only up to its first gap |
 | [bug-ops-407](bug-ops-407.md) | OPS-407: one change of keys made a recovery ignore the stored governance log |
 | [bug-rev-7](bug-rev-7.md) | REV-7: the simulator excused or undid damage to cold history |
+| [bug-kb-21](bug-kb-21.md) | KB-21: messages waited behind refused checkpoints |
+| [bug-ops-701](bug-ops-701.md) | OPS-701: a store that was only away was called damaged |
 | [bug-store-214](bug-store-214.md) | STORE-214: a block with two half-rotten copies was never written anew |
 | [bug-store-208](bug-store-208.md) | STORE-208: a node that gave up cold history fetched nothing back |
 | [bug-store-204](bug-store-204.md) | STORE-204: an odd answer of a store halted the node, or passed for an empty bucket |

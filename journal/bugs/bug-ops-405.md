@@ -10,4 +10,7 @@
 
 **Cost and limits.** A store of level 2 holds the governance log only up to the last change of the roster. Topics that were created since both that and the backups are named, but cannot be kept unless some member holds their creation.
 
-**Test.** `ColdFolderTest.aRecoveryFindsAPartitionByItsSegmentsAlone`.
+**Why no fix is possible for those.** A batch names its partition by a number. The topic's name, its creator, its terms and its rights are only in the record that created it, which the previous release never stored, and no later code can make it have done so.
+To keep the batches under a new record would need a certificate for a governance log that never was, or let the signers put old messages under any name and any readers, against P10. The segments stay in the store for 30 days. A node of this release stores the whole governance log within seconds of its start, at any level.
+
+**Test.** `ColdFolderTest.aRecoveryFindsAPartitionByItsSegmentsAlone`. `BackupWithColdHistoryTest.aTopicIsKeptWhoseSegmentsAloneHaveSurvived` is marked as a known bug.

@@ -86,7 +86,10 @@ final class MaintenanceText {
         }
         long waiting = count(status, "scrub.damage-waiting");
         long repaired = count(status, "scrub.repaired");
-        if (waiting > 0 || repaired > 0) {
+        if (waiting > 0 && repaired == 0) {
+            remarks.add("has damaged or missing history in " + SafeText.count(waiting, "place")
+                    + ", which it is fetching from other members. Check its disk and any object store.");
+        } else if (repaired > 0) {
             remarks.add("has found damage on its disk: " + SafeText.count(repaired, "range")
                     + " repaired from other members, " + waiting + " waiting. Check the disk.");
         }

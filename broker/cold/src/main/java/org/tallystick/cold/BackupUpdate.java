@@ -77,7 +77,7 @@ public final class BackupUpdate {
     }
 
     public StrandedHistory stranded() {
-        return new StrandedHistory(store, bucket, ofKeysInUse);
+        return new StrandedHistory(store, bucket, ofKeysInUse, ordersGovernance);
     }
 
     /** A crash leaves some partitions done and the others as they were, so it is simply run again. */
@@ -113,8 +113,25 @@ public final class BackupUpdate {
         if (ordersGovernance) {
             extendGovernance();
         }
+        extendTopics();
+    }
+
+    private void extendTopics() throws IOException {
         for (int partition : bucket.partitions()) {
             extend(partition);
+        }
+    }
+
+    /** Leads the governance log across the store's gaps, since the folder takes no segment of a topic that it does not know. */
+    public void bridgeGovernance(StoppedReplica.Spares others) throws IOException {
+        var copy = new GovernanceCopy(store, bucket);
+        long before = store.height(Catalog.GOVERNANCE_PARTITION);
+        for (CertifiedRange stranded : ordersGovernance ? copy.stranded() : List.<CertifiedRange>of()) {
+            copy.bridgeTo(stranded, others).forEach(this::append);
+            var _ = append(stranded);
+        }
+        if (store.height(Catalog.GOVERNANCE_PARTITION) > before) {
+            extendTopics();
         }
     }
 
@@ -317,8 +334,7 @@ public final class BackupUpdate {
         try {
             return store.read(partition, afterHeight, 1);
         } catch (DamagedHistoryException e) {
-            // An outage is not listed as damage.
-            if (store.damage().stream().noneMatch(place -> place.partition() == partition)) {
+            if (e.isOutage()) {
                 throw new IOException(e.getMessage(), e);
             }
             return Optional.empty();

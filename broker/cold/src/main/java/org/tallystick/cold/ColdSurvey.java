@@ -23,8 +23,7 @@ record ColdSurvey(ColdParts parts) {
         try {
             var _ = parts.store().readBatch(partition, height);
         } catch (DamagedHistoryException e) {
-            // An outage is not listed as damage.
-            if (parts.store().damage().stream().noneMatch(place -> place.partition() == partition)) {
+            if (e.isOutage()) {
                 throw new IOException(e.getMessage(), e);
             }
             parts.refill(partition, height - 1, height);

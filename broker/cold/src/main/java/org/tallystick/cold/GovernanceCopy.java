@@ -1,5 +1,7 @@
 package org.tallystick.cold;
 
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.consensus.recovery.StoppedReplica;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +75,31 @@ final class GovernanceCopy {
             ranges.add(next.get());
         }
         return ranges;
+    }
+
+    /** The stored ranges that begin beyond a gap at the end of the folder's log, in their order. */
+    List<CertifiedRange> stranded() throws IOException {
+        var ranges = new ArrayList<CertifiedRange>();
+        for (long after : bucket.governanceStarts().tailSet(store.height(LOG) + 1)) {
+            bucket.governanceAfter(after)
+                    .filter(range -> !store.localLog().enactedRecovery().givesUp(range.certificate()))
+                    .ifPresent(ranges::add);
+        }
+        return ranges;
+    }
+
+    /** Others' batches from the folder's log up to that stranded range. Empty unless they link to it, so they are of this node's branch. */
+    List<CertifiedRange> bridgeTo(CertifiedRange stranded, StoppedReplica.Spares others) {
+        var bridge = new ArrayList<CertifiedRange>();
+        for (ChainHead reached = store.localLog().head(LOG); reached.height() < stranded.first().height() - 1; ) {
+            CertifiedRange next = others.after(LOG, reached.height()).orElse(null);
+            if (next == null || !next.first().follows(reached)) {
+                return List.of();
+            }
+            bridge.add(next);
+            reached = next.last().head();
+        }
+        return !bridge.isEmpty() && bridge.getLast().batches().stream().anyMatch(batch -> stranded.first().follows(batch)) ? bridge : List.of();
     }
 
     /** What leads from the folder's log to that change. Empty unless the hashes link the two, so nothing of a lost branch is returned. */

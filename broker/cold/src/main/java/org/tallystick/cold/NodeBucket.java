@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -39,7 +40,7 @@ final class NodeBucket {
     private static final int MAX_POINT_BYTES = 2 * Limits.MAX_FRAME_BYTES;
     private static final ScopedValue<Boolean> MUST_NOT_WAIT = ScopedValue.newInstance();
 
-    private interface Request<T> {
+    interface Request<T> {
         T make() throws IOException;
     }
 
@@ -232,6 +233,20 @@ final class NodeBucket {
                 "the range after height " + height,
                 governanceKeyOf(height),
                 CertifiedRange::read);
+    }
+
+    /** The heights after which ranges of the governance log are stored, in their order. */
+    SortedSet<Long> governanceStarts() throws IOException {
+        String folder = prefix + "governance/";
+        var heights = new TreeSet<Long>();
+        for (int known = -1; known < heights.size() && heights.size() < BackupUpdate.MAX_SEGMENTS; ) {
+            known = heights.size();
+            String after = heights.isEmpty() ? folder : governanceKeyOf(heights.last());
+            request(() -> objects.list(folder, after, KEYS_PER_LISTING)).stream()
+                    .filter(key -> key.matches(Pattern.quote(folder) + "[0-7][0-9a-f]{15}"))
+                    .forEach(key -> heights.add(HexFormat.fromHexDigitsToLong(key.substring(folder.length()))));
+        }
+        return heights;
     }
 
     /** The stamp names the key that seals, so that a node with another key stops short of taking every object for damaged. */

@@ -1,5 +1,12 @@
 package org.tallystick.cold;
 
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,20 +28,67 @@ public final class StrandedHistory {
     private final Store store;
     private final NodeBucket bucket;
     private final Verifier verifier;
+ private final boolean ordersGovernance;
+    private final Map<Integer, StrandedAnchors> anchors = new HashMap<>();
 
-    StrandedHistory(Store store, NodeBucket bucket, Verifier verifier) {
+    StrandedHistory(Store store, NodeBucket bucket, Verifier verifier, boolean ordersGovernance) {
+ this.ordersGovernance = ordersGovernance;
         this.store = store;
         this.bucket = bucket;
         this.verifier = verifier;
     }
 
+    /** Lets the replica report and supply what is stranded. */
+    public void addTo(StoppedReplica replica) throws IOException {
+        ends().forEach(replica::addStranded);
+ governance().forEach(range -> replica.addStranded(range.certificate()));
+    }
+
+    /**
+     * Supplies each log from the folder, the store and the others' batches together.
+     *
+     * @param beyondGaps takes what a gap has cut off. Another member may need it to prove the batches of that gap
+     */
+    public void supply(
+            StoppedReplica replica,
+            RecoveryPlanner reports,
+            StoppedReplica.Spares others,
+            Consumer<SuppliedRange> out,
+            Consumer<SuppliedRange> beyondGaps) {
+        replica.supply(
+                reports,
+                (partition, height) -> asking(() -> after(partition, height)).or(() -> others.after(partition, height)),
+                next -> out.accept(new SuppliedRange(next.start(), anchored(next.range(), others))));
+        asking(this::governance).forEach(range -> beyondGaps.accept(new SuppliedRange(null, range)));
+        for (int partition : replica.damage().keySet()) {
+            for (SegmentName name : asking(() -> namesBeyondTheFolder(partition))) {
+                asking(() -> blocksOf(name)).forEach(block -> beyondGaps.accept(new SuppliedRange(null, anchored(block, others))));
+            }
+        }
+    }
+
+    private List<CertifiedRange> governance() throws IOException {
+        return ordersGovernance ? new GovernanceCopy(store, bucket).stranded().stream().filter(this::isProven).toList() : List.of();
+    }
+
+    private static <T> T asking(NodeBucket.Request<T> request) {
+        try {
+            return request.make();
+        } catch (IOException e) {
+            throw DamagedHistoryException.outage("Cold history cannot be read: " + e.getMessage(), e);
+        }
+    }
+
+    private List<SegmentName> namesBeyondTheFolder(int partition) throws IOException {
+        return bucket.namesFrom(partition, store.height(partition) + 1, BackupUpdate.MAX_SEGMENTS);
+    }
+
     /** The last certificate of each such partition. */
-    public List<QuorumProof> ends() throws IOException {
+    private List<QuorumProof> ends() throws IOException {
         var ends = new ArrayList<QuorumProof>();
         for (int partition : bucket.partitions()) {
-            for (SegmentName name : bucket.namesFrom(partition, store.height(partition) + 1, BackupUpdate.MAX_SEGMENTS)
-                    .reversed()) {
-                CertifiedRange last = provenBlock(name, name.lastHeight()).orElse(null);
+            for (SegmentName name : namesBeyondTheFolder(partition).reversed()) {
+                CertifiedRange last = blockOf(name, name.lastHeight(), verifier).orElse(null);
                 if (last != null) {
                     ends.add(last.certificate());
                     break;
@@ -44,11 +98,11 @@ public final class StrandedHistory {
         return ends;
     }
 
-    /** Proven batches that begin just above that height. */
-    public Optional<CertifiedRange> after(int partition, long height) throws IOException {
+    /** Batches that begin just above that height. They may need an {@linkplain #anchored anchor}. */
+    private Optional<CertifiedRange> after(int partition, long height) throws IOException {
         for (SegmentName name :
                 ColdLog.holding(bucket.namesFrom(partition, height + 1, NodeBucket.MAX_CANDIDATES), height + 1)) {
-            CertifiedRange block = provenBlock(name, height + 1).orElse(null);
+            CertifiedRange block = blockOf(name, height + 1, verifier.trustingRetiredKeys()).orElse(null);
             if (block != null) {
                 return Optional.of(new CertifiedRange(
                         block.batches().stream()
@@ -60,13 +114,47 @@ public final class StrandedHistory {
         return Optional.empty();
     }
 
-    private Optional<CertifiedRange> provenBlock(SegmentName name, long height) throws IOException {
+    private List<CertifiedRange> blocksOf(SegmentName name) throws IOException {
+        var blocks = new ArrayList<CertifiedRange>();
+        try {
+            for (SegmentDirectory.Entry block : bucket.directoryOf(name).blocks()) {
+                blockOf(name, block.last().height(), verifier.trustingRetiredKeys()).ifPresent(blocks::add);
+            }
+        } catch (MalformedException damaged) {
+            // It is another gap.
+        }
+        return blocks;
+    }
+
+    /** The range with a proof by keys in use, unless that takes batches which neither this node nor those others have. */
+    private CertifiedRange anchored(CertifiedRange range, StoppedReplica.Spares others) {
+        if (range.first().epoch() == verifier.roster().epoch() || isProven(range)) {
+            return range;
+        }
+        StrandedAnchors ofPartition = anchors.computeIfAbsent(
+                range.partition(), partition -> asking(() -> new StrandedAnchors(store, bucket, verifier, partition)));
+        return asking(() -> ofPartition.at(range.last().height(), others))
+                .map(anchor -> new CertifiedRange(range.batches(), range.certificate().bare().with(anchor)))
+                .filter(this::isProven)
+                .orElse(range);
+    }
+
+    private boolean isProven(CertifiedRange range) {
+        try {
+            verifier.verify(range);
+            return true;
+        } catch (InvalidProofException e) {
+            return false;
+        }
+    }
+
+    private Optional<CertifiedRange> blockOf(SegmentName name, long height, Verifier judge) throws IOException {
         try {
             SegmentDirectory directory = bucket.directoryOf(name);
             for (SegmentDirectory.Entry block : directory.blocks()) {
                 if (block.last().height() >= height) {
                     CertifiedRange range = bucket.bodyOf(name, directory, block);
-                    verifier.verify(range);
+                    judge.verify(range);
                     return Optional.of(range)
                             .filter(_ -> !store.localLog().enactedRecovery().givesUp(range.certificate()));
                 }

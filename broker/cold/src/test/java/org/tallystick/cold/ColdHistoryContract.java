@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.cold.PeersLog.PARTITION;
@@ -99,7 +100,7 @@ abstract class ColdHistoryContract {
         node.pass(KEEP_MILLIS);
 
         assertThat(node.firstOnDisk()).isLessThanOrEqualTo(cold + 1);
-        assertThatThrownBy(() -> node.store.read(PARTITION, 0, 1)).hasMessageContaining("it is down");
+        assertThatThrownBy(() -> node.store.read(PARTITION, 0, 1)).hasMessageContaining("it is down").matches(e -> e instanceof DamagedHistoryException failure && failure.isOutage());
         assertThat(node.store.damage()).isEmpty();
         assertThat(node.store.checkpoint(PARTITION)).isPresent();
         assertThat(node.cold().counters().failures.sum()).isPositive();

@@ -7,6 +7,7 @@ import static org.tallystick.consensus.LeakedKeys.LYING_LEADER;
 import static org.tallystick.consensus.LeakedKeys.PARTITION;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
 
+import org.tallystick.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +146,18 @@ class LostTrimPointTest {
         recover(List.of());
 
         assertThatMessagesAndCheckpointsGoOn();
+    }
+
+    @Test
+    @KnownBug("NEW-CORE-16")
+    void nodesThatTookUpTheLogAtTheLostTrimPointGetTheOlderBatchesBack() throws InvalidProofException {
+        recover(List.of(afterTheLostTrimPoint()));
+        exchange.runFor(50 * SECOND);
+
+        assertThat(WIPED)
+                .as("members that should store the first batch")
+                .allMatch(member -> rig.node(member).journal().stream()
+                        .anyMatch(record -> record instanceof JournalRecord.Held(Batch batch) && batch.hash().equals(kept.getFirst().first().hash())));
     }
 
     private SuppliedRange afterTheLostTrimPoint() {

@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -44,6 +45,16 @@ class ShortenedWhileIdleTest {
         exchange.happensWithin(720 * SECOND, () -> false);
         int member = (LeaderSchedule.leader(PARTITION, 0, MEMBERS) + afterTheLeader) % MEMBERS;
         exchange.start(0, member, exchange.node(0, member).journal());
+        exchange.runFor(30 * SECOND);
+
+        assertThat(isTrimmedAfterTheCutWithin(100 * SECOND)).isTrue();
+    }
+
+    @Test
+    @KnownBug("STORE-213")
+    void alsoIfMostOfThemHave() {
+        exchange.happensWithin(720 * SECOND, () -> false);
+        IntStream.range(0, 4).forEach(member -> exchange.start(0, member, exchange.node(0, member).journal()));
         exchange.runFor(30 * SECOND);
 
         assertThat(isTrimmedAfterTheCutWithin(100 * SECOND)).isTrue();

@@ -57,7 +57,7 @@ final class OperatorLog implements NodeObserver {
 
     @Override
     public void onDamagedRead(DamagedHistoryException damage) {
-        damagedReads.increment();
+        damagedReads.increment(damage.isOutage() ? 0 : 1);
         LOG.warn(LogLimiter.onceAPeriod("damage"), damage.getMessage());
     }
 
@@ -67,7 +67,7 @@ final class OperatorLog implements NodeObserver {
             LOG.info("All known damage has been repaired with certified copies from other members, or has expired.");
         } else if (!isDamaged) {
             LOG.warn(
-                    "Part of this node's log is damaged or missing. Readers are sent to other members, and it is fetching a good copy. Check the disk. If you have given up cold history, keep the store until this node is ready.");
+                    "Part of this node's log is damaged or missing. Readers are sent to other members, and it is fetching a good copy. Check the disk, unless its object store is new. If you have given up cold history, keep the store until this node is ready.");
         }
         isDamaged = !places.isEmpty();
     }

@@ -191,9 +191,9 @@ final class DiskReads {
             outcome = () -> queue.handOver(read);
         } catch (DamagedHistoryException damage) {
             outcome = () -> {
-                shard.servingCounters.damagedReads.increment();
+                shard.servingCounters.damagedReads.add(damage.isOutage() ? 0 : 1);
                 shard.host.onDamage(read.partition(), damage);
-                read.onFailure().accept(QueryError.DAMAGED);
+                read.onFailure().accept(damage.isOutage() ? QueryError.UNAVAILABLE : QueryError.DAMAGED);
             };
         } finally {
             // Also after an unforeseen exception, which goes on to the host: the read's place must not be lost.

@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -256,11 +257,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         exchange.runFor(10 * SECOND);
         SimulatedBucket bucket =
                 Objects.requireNonNull(member(CUSTOMS).storage().bucket());
-        recover(
-                all,
-                all,
-                _ -> all.forEach(machine ->
-                        Objects.requireNonNull(machine.storage().bucket()).lose(key -> key.contains("/governance/"))));
+        recoverFromStoresOfLevelTwo();
         publishAndCool(RETAINED_MESSAGES);
         assertThat(bucket.segments()).anyMatch(name -> name.partition() == lost.partitionId(0));
 
@@ -273,6 +270,23 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(bucket.segments())
                 .noneMatch(name -> name.partition() == lost.partitionId(0))
                 .anyMatch(name -> name.partition() == partition);
+    }
+
+    @Test
+    @KnownBug("OPS-405")
+    void aTopicIsKeptWhoseSegmentsAloneHaveSurvived() {
+        Topic newer = topicOf("newer", 1);
+        desk.publish(newer, 0, "kept", 20_000);
+        exchange.runFor(10 * SECOND);
+
+        recoverFromStoresOfLevelTwo();
+
+        assertThat(member(CUSTOMS).height(newer.partitionId(0))).isPositive();
+    }
+
+    /** Those lack the governance log. */
+    private void recoverFromStoresOfLevelTwo() {
+        recover(all, all, _ -> all.forEach(machine -> Objects.requireNonNull(machine.storage().bucket()).lose(key -> key.contains("/governance/"))));
     }
 
     private boolean hasUploadedItsHead(SimulatedMachine machine) {

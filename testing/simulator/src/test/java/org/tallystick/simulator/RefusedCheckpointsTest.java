@@ -47,7 +47,6 @@ class RefusedCheckpointsTest {
     }
 
     @Test
-    @KnownBug("KB-21")
     void norDoTheRecordsThatWaitBehindThem() {
         assertThatAnotherTopicGoesOn(48);
     }

@@ -1,5 +1,6 @@
 package org.tallystick.simulator;
 
+import org.tallystick.simulator.app.SubscriberApp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,8 +31,7 @@ class StoreOutageTest extends SevenMemberStory {
         super(machine -> machine.storage().useColdHistory(new ColdSettings(100, 200, 8 * Limits.KIB, 1000, 0, 1)));
     }
 
-    @Test
-    void aLastWriteThatHasLeftTheDisksIsStillRead() {
+    private void saveAndLetItCool() {
         new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withInstance(INSTANCE))
                 .send(positions, 0, "saved")
                 .await();
@@ -43,6 +43,23 @@ class StoreOutageTest extends SevenMemberStory {
                 .isGreaterThan(1);
         members(WEST_BANK, INSURER).forEach(SimulatedMachine::kill);
         Objects.requireNonNull(member(CUSTOMS).storage().bucket()).setState(SimulatedBucket.State.DOWN);
+    }
+
+    @Test
+    void readersAreNotToldOfDamage() {
+        saveAndLetItCool();
+
+        SubscriberApp reader = exchange.readerOfOnly(CUSTOMS, positions);
+        exchange.runFor(5 * SECOND);
+        assertThat(reader.texts()).isEmpty();
+        Objects.requireNonNull(member(CUSTOMS).storage().bucket()).endOutage();
+
+        exchange.runUntil(() -> reader.texts().contains("saved"));
+    }
+
+    @Test
+    void aLastWriteThatHasLeftTheDisksIsStillRead() {
+        saveAndLetItCool();
 
         var answers = new ArrayList<Optional<Receipt>>();
         var process = new AppProcess(exchange.context(), teller, ClientOptions.DEFAULT);

@@ -454,8 +454,8 @@ public final class Core {
         return ordering.isSettled(vote);
     }
 
-    public boolean hasRoomForCheckpoints(long windowBytes) {
-        return rounds.hasRoomForCheckpoints(seat.member(), windowBytes);
+    public boolean hasRoomForCheckpoints(long windowBytes, boolean isAwaited) {
+        return rounds.hasRoomForCheckpoints(seat.member(), windowBytes, isAwaited);
     }
 
     public boolean hasRoomToPropose(long windowBytes) {

@@ -168,10 +168,11 @@ public final class Rounds {
                 && share.rounds.size() - share.roundsOfCheckpointsAlone < MAX_ROUNDS_PER_PROPOSER / 2;
     }
 
-    /** They have a smaller window of their own, so that the two together stay well within what a follower holds. */
-    boolean hasRoomForCheckpoints(int member, long windowBytes) {
+    /** They have a smaller window of their own, so that the two together stay well within what a follower holds. Those that somebody waits for have half as much again. */
+    boolean hasRoomForCheckpoints(int member, long windowBytes, boolean isAwaited) {
+ int quarters = isAwaited ? 3 : 2;
         Share share = shares.get(member);
-        return share.checkpointBytes <= windowBytes / 2 && share.roundsWithCheckpoints < MAX_ROUNDS_PER_PROPOSER / 4;
+        return share.checkpointBytes <= windowBytes / 4 * quarters && share.roundsWithCheckpoints < MAX_ROUNDS_PER_PROPOSER / 8 * quarters;
     }
 
     void expire(long now, boolean isFarBehind) {

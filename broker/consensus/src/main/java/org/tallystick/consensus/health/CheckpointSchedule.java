@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import org.tallystick.ledger.log.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -66,6 +67,15 @@ public final class CheckpointSchedule {
                         || timeout.timesOf(partition).isCheckpointsTurn
                         || env.since(timeout.timesOf(partition).leaderSince)
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
+    }
+
+    /** True if it backs a checkpoint whose date some voter's clock may refuse. Records behind that would fill the leader's window. */
+    public boolean backsADoubtfulCheckpoint(Partition partition) {
+        Batch last = partition.chain.lastBacked();
+        return last != null && last.isCheckpoint()
+                && peers.others().stream()
+                        .anyMatch(peer -> peers.isAlive(peer.member)
+                                && Math.abs(peer.wallAheadMillis) > partition.chain.retention().clockSlackMillis());
     }
 
     /** True if nobody waits for the partition's next checkpoint. */

@@ -63,6 +63,9 @@ public final class Proposer {
     /** Those whose checkpoint has found the window for checkpoints full. */
     private final Set<Partition> awaitingRoom = new LinkedHashSet<>();
 
+    /** True if somebody waits for one of those. */
+    private boolean isAnyAwaited;
+
     private final RoutineCheckpoints routine;
 
     /** True if the last proposal had no room for all that waited. The rest follows at once. */
@@ -133,9 +136,10 @@ public final class Proposer {
 
     /** Proposes at once after a quiet spell, and otherwise with the next wave. */
     public void proposeIfDue() {
-        if (!awaitingRoom.isEmpty() && core.hasRoomForCheckpoints(windowBytes)) {
+        if (!awaitingRoom.isEmpty() && core.hasRoomForCheckpoints(windowBytes, isAnyAwaited)) {
             awaitingRoom.forEach(this::makeReady);
             awaitingRoom.clear();
+            isAnyAwaited = false;
         }
         routine.releaseIfDue();
         if (env.now() >= readyDueAt()) {
@@ -178,6 +182,7 @@ public final class Proposer {
         return backlogs.of(partition).drainedAt != partition.chain.rewinds()
                 && !backlogs.of(partition).isEmpty()
                 && !core.checkpoints().isResuming(partition)
+                && !checkpointSchedule.backsADoubtfulCheckpoint(partition)
                 && disk.space().takesSlicesFor(partition.id);
     }
 
@@ -309,8 +314,10 @@ public final class Proposer {
     }
 
     private boolean findsRoomForCheckpoint(Partition partition) {
-        boolean hasRoom = core.hasRoomForCheckpoints(windowBytes);
+        boolean isAwaited = partition.inherited() != null || !checkpointSchedule.isRoutine(partition);
+        boolean hasRoom = core.hasRoomForCheckpoints(windowBytes, isAwaited);
         if (!hasRoom) {
+ isAnyAwaited |= isAwaited;
             awaitingRoom.add(partition);
         }
         return hasRoom;

@@ -82,9 +82,7 @@ public final class Scrubber implements RepairFetcher.Damaged {
     void onReply(int sender, HistoryReply reply) {
         if (repairs.takesReply(sender)) {
             worker.execute(() -> {
-                int helped = repairs.apply(reply);
-                if (helped > 0) {
-                    repaired.increment(helped);
+                if (repairs.apply(reply) > 0) {
                     observer.onRepaired();
                     askForRepairs();
                 }
@@ -105,7 +103,9 @@ public final class Scrubber implements RepairFetcher.Damaged {
 
     @Override
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
+        boolean isRefill = store.localLog().belongsInCold(range.partition(), range.first().height());
         boolean hasHelped = store.repair(range, start);
+        repaired.increment(hasHelped && !isRefill ? 1 : 0);
         if (start != null) {
             onPeersStart.accept(start);
         }

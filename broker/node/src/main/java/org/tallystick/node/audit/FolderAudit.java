@@ -154,10 +154,10 @@ public final class FolderAudit {
             } catch (DamagedHistoryException e) {
                 height = lastDamaged(log, height + 1, end);
                 String why = e.getCause() == null
-                        ? "no file holds them"
+                        ? "no file holds them. If the node has cold history, audit it with --node"
                         : e.getCause().getMessage();
                 problem = "the batches at heights " + (before + 1) + " to " + height + offsetAfter(chain)
-                        + " are damaged: " + why;
+                        + (e.isOutage() ? " could not be checked: " : e.getCause() == null ? " are missing: " : " are damaged: ") + why;
             }
             if (problem != null) {
                 report.onProblem("In " + log.name() + ", " + problem + ".");

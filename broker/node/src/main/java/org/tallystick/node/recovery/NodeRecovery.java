@@ -1,5 +1,6 @@
 package org.tallystick.node.recovery;
 
+import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ import org.tallystick.storage.device.StorageException;
 /** The steps of a recovery that a node's operator takes, while the node is stopped. Each throws {@link ConfigException} if refused. */
 public final class NodeRecovery {
     private interface Step<T> {
-        T takeOn(StoppedReplica replica, StoppedReplica.Spares inCold) throws IOException;
+        T takeOn(StoppedReplica replica, @Nullable StrandedHistory inCold) throws IOException;
     }
 
     private interface FolderStep<T> {
@@ -100,7 +101,7 @@ public final class NodeRecovery {
     public Reported report(int number) throws IOException {
         boolean hasCold = onDataFolder((store, cold) -> {
             RecoveredState state = new RollbackMark(config, _ -> {}).settle(store, store.recovered());
-            return addColdHistory(store, cold, state);
+            return addColdHistory(store, cold, state, (_, _) -> Optional.empty());
         });
         return onStoppedNode(hasCold, (replica, _) -> {
             NodeReport.WithSignature signed =
@@ -123,8 +124,8 @@ public final class NodeRecovery {
      * Returns the size of the file.
      */
     public long supply(Collection<ShownReceipt> receipts) throws IOException {
-        boolean hasCold =
-                config.cold() != null && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered()));
+        StoppedReplica.Spares others = this::suppliedAfter;
+        boolean hasCold = config.cold() != null && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered(), others));
         return onStoppedNode(hasCold, (replica, inCold) -> {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
@@ -133,7 +134,7 @@ public final class NodeRecovery {
                         replica,
                         RecoveryFolder.Kind.governanceIn(seat.groupId()),
                         number,
-                        replica::supplyGovernance,
+                        (out, _) -> replica.supplyGovernance(out),
                         List.of());
             }
             int number = numberToSupplyFor(replica.status());
@@ -162,11 +163,13 @@ public final class NodeRecovery {
                     replica,
                     RecoveryFolder.Kind.BATCHES,
                     number,
-                    out -> replica.supply(
-                            planner,
-                            (partition, height) ->
-                                    inCold.after(partition, height).or(() -> suppliedAfter(partition, height, planner)),
-                            out),
+                    (out, beyondGaps) -> {
+                        if (inCold == null) {
+                            replica.supply(planner, others, out);
+                        } else {
+                            inCold.supply(replica, planner, others, out, beyondGaps);
+                        }
+                    },
                     besideReceipts);
         });
     }
@@ -188,7 +191,7 @@ public final class NodeRecovery {
             StoppedReplica replica,
             RecoveryFolder.Kind kind,
             int number,
-            Consumer<Consumer<SuppliedRange>> ranges,
+            BiConsumer<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
             List<CertifiedHeader> headers)
             throws IOException {
         Path file = new SupplyFile(folder, seat.member(), kind)
@@ -196,8 +199,8 @@ public final class NodeRecovery {
                         seat.roster().exchange(),
                         number,
                         config.keys().signing(),
-                        out -> {
-                            ranges.accept(out);
+                        (out, beyondGaps) -> {
+ ranges.accept(out, beyondGaps);
                             return replica.damage().isEmpty();
                         },
                         headers);
@@ -210,19 +213,19 @@ public final class NodeRecovery {
     }
 
     /** Batches from the folder's files that can stand in for damaged ones. */
-    private Optional<CertifiedRange> suppliedAfter(int partition, long height, RecoveryPlanner planner) {
+    private Optional<CertifiedRange> suppliedAfter(int partition, long height) {
+ // What proves a range does not depend on the recovery's number.
+ var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), 1);
         var found = new ArrayList<CertifiedRange>();
+        RecoveryFolder.PartReader<SuppliedRange> search = next -> {
+            if (found.isEmpty()) {
+                planner.provenAfter(partition, height, next).ifPresent(found::add);
+            }
+        };
         try {
             for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
                 var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
-                        .read(
-                                next -> {
-                                    if (found.isEmpty()) {
-                                        planner.provenAfter(partition, height, next)
-                                                .ifPresent(found::add);
-                                    }
-                                },
-                                _ -> {});
+.read(search, search, _ -> {});
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -317,28 +320,23 @@ public final class NodeRecovery {
         return onDataFolder((store, cold) -> {
             var replica = new StoppedReplica(seat, store.recovered(), journalOf(store), store);
             if (!hasCold || cold == null) {
-                return step.takeOn(replica, (_, _) -> Optional.empty());
+                return step.takeOn(replica, null);
             }
             StrandedHistory stranded =
                     cold.updateOf(store, journalOf(store), seat, notes).stranded();
-            stranded.ends().forEach(replica::addStranded);
-            return step.takeOn(replica, (partition, height) -> {
-                try {
-                    return stranded.after(partition, height);
-                } catch (IOException e) {
-                    throw new DamagedHistoryException("Cold history cannot be read: " + e.getMessage(), e);
-                }
-            });
+            stranded.addTo(replica);
+            return step.takeOn(replica, stranded);
         });
     }
 
     /** Returns false if there is none to be read. A folder that is neither restored nor empty holds all that its store does. */
-    private boolean addColdHistory(Store store, @Nullable ColdStore cold, RecoveredState state) {
+    private boolean addColdHistory(Store store, @Nullable ColdStore cold, RecoveredState state, StoppedReplica.Spares others) {
         try {
             if (cold != null) {
                 BackupUpdate update = cold.updateOf(store, journalOf(store), seat, notes);
                 requireRoster(update.latestRoster());
                 update.addWhatFollows(state.recovery());
+ update.bridgeGovernance(others);
             }
             return cold != null;
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package org.tallystick.node.recovery;
 
+import java.util.function.BiPredicate;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.io.IOException;
@@ -25,7 +26,7 @@ import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * What one node supplies: ranges of batches, then the headers that it holds at the heights of receipts, then its signature. Ranges and
+ * What one node supplies: ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then its signature. Ranges and
  * headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
  * have ranges alone.
  */
@@ -33,6 +34,7 @@ final class SupplyFile {
     // A part's first byte. That of a range is 0 or 1.
     private static final int HEADER = 2;
     private static final int SEAL = 3;
+    private static final int STRANDED = 4;
 
     /** @param isWhole false if damage kept the node from supplying all that it should */
     private record Ending(boolean isWhole, Signature signature) {}
@@ -53,12 +55,12 @@ final class SupplyFile {
         this.kind = kind;
     }
 
-    /** @param ranges hands them out, and returns false if damage cut any log short */
+    /** @param ranges hands them to the first consumer and the stranded ones to the second, and returns false if damage cut any log short */
     Path write(
             Digest exchange,
             int number,
             SigningKey nodeKey,
-            Predicate<Consumer<SuppliedRange>> ranges,
+            BiPredicate<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
             List<CertifiedHeader> headers)
             throws IOException {
         return folder.write(member, kind, parts -> {
@@ -66,7 +68,7 @@ final class SupplyFile {
                 addToHash(part);
                 parts.accept(part);
             };
-            boolean isWhole = ranges.test(hashed::accept);
+            boolean isWhole = ranges.test(hashed::accept, range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
             headers.forEach(header -> hashed.accept(out -> out.u8(HEADER).put(header)));
             Signature signature = nodeKey.sign(message(exchange, number, isWhole));
             parts.accept(out -> out.u8(SEAL).bool(isWhole).put(signature));
@@ -77,6 +79,13 @@ final class SupplyFile {
     Optional<String> read(
             RecoveryFolder.PartReader<SuppliedRange> ranges, RecoveryFolder.PartReader<CertifiedHeader> headers)
             throws IOException {
+        return read(ranges, _ -> {}, headers);
+    }
+
+    /** The same, with the ranges beyond a gap. */
+    Optional<String> read(
+            RecoveryFolder.PartReader<SuppliedRange> ranges, RecoveryFolder.PartReader<SuppliedRange> stranded, RecoveryFolder.PartReader<CertifiedHeader> headers)
+            throws IOException {
         return folder.read(member, kind, in -> in.raw(in.remaining()), part -> {
             require(ending == null && part.length > 0, "it has a part too many");
             if (part[0] == SEAL) {
@@ -86,6 +95,8 @@ final class SupplyFile {
             addToHash(out -> out.raw(part));
             if (part[0] == HEADER) {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
+} else if (part[0] == STRANDED) {
+ stranded.accept(afterFirstByte(part, SuppliedRange::read));
             } else {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);

@@ -80,8 +80,8 @@ public final class BlockLocator {
             }
         }
         if (problem instanceof NoDescriptorException) {
-            throw new DamagedHistoryException(
-                    "Partition " + partition + ": " + problem.getMessage()
+            throw DamagedHistoryException.outage(
+"Partition " + partition + ": " + problem.getMessage()
                             + ". Nothing is damaged. Raise the limit on open files.",
                     problem);
         }
@@ -171,7 +171,7 @@ public final class BlockLocator {
 
     /** An outage is no loss, and is not put on the list. To fetch all that readers ask for meanwhile would fill the disk. */
     private static DamagedHistoryException unreachable(int partition, long height, IOException outage) {
-        return new DamagedHistoryException(
+        return DamagedHistoryException.outage(
                 "Partition " + partition + ": the batch at height " + height
                         + " is not on the disk, and cold history cannot be read (" + outage.getMessage()
                         + "). Subscribers can read it from other members.",

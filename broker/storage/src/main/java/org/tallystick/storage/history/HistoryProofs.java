@@ -1,5 +1,6 @@
 package org.tallystick.storage.history;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,8 +25,6 @@ import org.tallystick.storage.state.StoreState;
 public final class HistoryProofs {
     private final BlockLocator blocks;
     private final StoreState storeState;
-
-    private record Place(int level, long index) {}
 
     private interface Attempt<T> {
         Optional<T> within(LogBounds bounds) throws BlockLocator.TrimmedException;
@@ -70,36 +69,14 @@ public final class HistoryProofs {
             if (!bounds.holds(height) || size < height || size > bounds.head().height()) {
                 return Optional.empty();
             }
-            // Subtrees left of the leaf are peaks at its block's start, or end in its block. Those right of it end
-            // later.
-            var known = new HashMap<Place, Digest>();
-            learnSubtreesAround(partition, height, known);
-            for (int level = 0; 1L << level <= size; level++) {
-                long sibling = ((height - 1) >>> level) ^ 1;
-                long end = Math.min(size, (sibling + 1) << level);
-                if (end > height && sibling << level < size && !known.containsKey(new Place(0, end - 1))) {
-                    learnSubtreesAround(partition, end, known);
-                }
-            }
-            return Optional.of(
-                    InclusionProof.of(height - 1, size, (level, index) -> known.get(new Place(level, index))));
+            return Optional.of(HistoryStretch.pathOf(height, size, at -> blocks.use(partition, at, HistoryProofs::stretchOf)));
         });
     }
 
-    private void learnSubtreesAround(int partition, long height, Map<Place, Digest> known)
-            throws BlockLocator.TrimmedException {
-        Consumer<Accumulator.Subtree> learn =
-                subtree -> known.put(new Place(subtree.level(), subtree.index()), subtree.root());
-        blocks.use(partition, height, block -> {
-            Accumulator tree = block.start().history().copy();
-            tree.peaks().forEach(learn);
-            for (ByteBuffer batch : block.readAll().batches()) {
-                Digest hash = BatchHeader.read(new ByteReader(batch)).hash();
-                learn.accept(new Accumulator.Subtree(0, tree.size(), hash));
-                tree.append(hash, learn);
-            }
-            return tree;
-        });
+    private static HistoryStretch stretchOf(Block block) throws IOException {
+        return new HistoryStretch(
+                block.start().history(),
+                block.readAll().batches().stream().map(batch -> BatchHeader.read(new ByteReader(batch)).hash()).toList());
     }
 
     private Optional<CertifiedCheckpoint> checkpointIn(LogBounds bounds) throws BlockLocator.TrimmedException {

@@ -105,6 +105,11 @@ public final class LocalLog implements TrimState {
         return blocks.nextOnDisk(partition, afterHeight);
     }
 
+    /** True if it is cold history that should hold that height, and not the disk. */
+    public boolean belongsInCold(int partition, long height) {
+        return blocks.goesCold(partition) && nextOnDisk(partition, height - 1) > height;
+    }
+
     /** Whether a height that has just been read came from cold history. */
     public boolean wasReadFromCold(int partition, long height) {
         return blocks.isKnownToBeCold(partition, height);

@@ -161,7 +161,7 @@ final class MemberCopy {
             case DAMAGED -> new Flaw("says that its copy is damaged at height " + (height + 1) + offset(), false);
             case FORBIDDEN -> new Flaw("says that this app may not read it", false, true);
             case UNKNOWN_PARTITION -> new Flaw("does not know it", true, true);
-            case UNAVAILABLE -> new Flaw("is catching up", true);
+            case UNAVAILABLE -> new Flaw("is catching up, or cannot reach its cold history", true);
             case BUSY -> new Flaw("is too busy to serve it", true);
         };
     }

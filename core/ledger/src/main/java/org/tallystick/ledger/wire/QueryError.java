@@ -2,7 +2,7 @@ package org.tallystick.ledger.wire;
 
 /** Why a node cannot answer for a partition. It is only that node's word: a client tries another member. */
 public enum QueryError {
-    /** The node is {@link Standing#CATCHING_UP}. */
+    /** The node is {@link Standing#CATCHING_UP}, or cannot reach its cold history. */
     UNAVAILABLE,
     /** The connection has too many queries waiting, or too many subscriptions. */
     BUSY,

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,11 @@ import org.tallystick.node.local.LocalNode;
 @Timeout(900)
 class BackToTheEpochOfTheBackupsTest {
     private static final int ROTATED = 1;
+    private static final String EARLIER_TOPIC = "-is-an-earlier-topic";
+
+    // The names of objects in a store.
+    private static final String SEGMENTS = "*-*-*-*-*-*";
+    private static final String DECISIONS = "00000000000000??";
 
     @TempDir
     private Path folder;
@@ -65,10 +71,7 @@ class BackToTheEpochOfTheBackupsTest {
             LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 2, "auditSeconds", 2));
             exchange.nodes.startAll();
             exchange.rotateNodeKeys(ROTATED);
-            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
-                long rounds = auditRounds(exchange.nodes.await(member, "up", _ -> true));
-                exchange.nodes.await(member, "through its store", status -> auditRounds(status) > rounds + 1);
-            }
+awaitTheStores(exchange);
             exchange.nodes.killAll();
 
             Path latest = hasAnybodyTheRoster ? folder.resolve("latest.json") : rosterFromColdHistory(exchange);
@@ -97,13 +100,19 @@ class BackToTheEpochOfTheBackupsTest {
         }
     }
 
-    /** Each store has lost another segment, and every disk is lost. */
-    @Test
-    void storesWithGapsBridgeEachOther() throws IOException {
+    /** Each store has lost another segment, and every disk is lost. After changes of keys, only a checkpoint beyond the gaps vouches for the messages. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "3, false", "0, true"})
+    void storesWithGapsBridgeEachOther(int changesOfKeys, boolean lackDecisions) throws IOException {
         try (var exchange = new SmallExchange(folder)) {
             exchange.nodes.killAll();
-            LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 1, "segmentKib", 64));
+            LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 1, "segmentKib", 64, "auditSeconds", 2));
             exchange.nodes.startAll();
+            for (int member = 0; lackDecisions && member < SmallExchange.MEMBERS; member++) {
+                String name = member + EARLIER_TOPIC;
+                exchange.tally("topic create " + name).succeeded();
+                exchange.nodes.await(0, "one of four that have stored it", _ -> objectsWith(name, DECISIONS).size() == SmallExchange.MEMBERS);
+            }
             exchange.tally("topic create releases --partitions 1").succeeded();
             List<String> sent = IntStream.range(0, 5)
                     .mapToObj(part -> "part-" + part + "-" + "x".repeat(70_000))
@@ -113,11 +122,19 @@ class BackToTheEpochOfTheBackupsTest {
                 exchange.nodes.await(
                         0,
                         "one of four whose stores have it",
-                        _ -> segmentsWith(message).size() == SmallExchange.MEMBERS);
+                        _ -> objectsWith(message, SEGMENTS).size() == SmallExchange.MEMBERS);
             }
+            for (int member = 0; member < changesOfKeys; member++) {
+                exchange.rotateNodeKeys(member, "next-" + member);
+ Files.copy(folder.resolve("latest.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+            }
+            awaitTheStores(exchange);
             exchange.nodes.nodes().forEach(LocalNode::wipe);
             for (int member = 0; member < SmallExchange.MEMBERS; member++) {
-                Files.delete(segmentsWith(sent.get(member)).get(member));
+                Files.delete(objectsWith(sent.get(member), SEGMENTS).get(member));
+ if (lackDecisions) {
+ Files.delete(objectsWith(member + EARLIER_TOPIC, DECISIONS).get(member));
+}
             }
             List<String> nodes = IntStream.range(0, SmallExchange.MEMBERS)
                     .mapToObj(member -> exchange.files.configFile(member) + " recovery-1")
@@ -125,7 +142,7 @@ class BackToTheEpochOfTheBackupsTest {
 
             nodes.forEach(node ->
                     exchange.tally("recover report " + node + " --number 1").succeeded());
-            exchange.as(0, "recover sign recovery-1").failedSaying("has not supplied");
+            exchange.as(0, "recover sign recovery-1").failedSaying(changesOfKeys == 0 ? "has not supplied" : "only retired keys");
             nodes.forEach(node -> exchange.tally("recover supply " + node));
             nodes.forEach(node -> exchange.tally("recover supply " + node).succeeded());
             signAndEnact(exchange, 1);
@@ -137,11 +154,11 @@ class BackToTheEpochOfTheBackupsTest {
     }
 
     /** In the order of the members' folders. */
-    private List<Path> segmentsWith(String message) {
+    private List<Path> objectsWith(String text, String names) {
         return TallyProcess.start(
                         folder,
                         Map.of(),
-                        List.of("grep", "-rls", "--include=*-*-*-*-*-*", message.substring(0, 20), "."))
+                        List.of("grep", "-rls", "--include=" + names, text.substring(0, 20), "."))
                 .finish()
                 .lines()
                 .stream()
@@ -164,6 +181,13 @@ class BackToTheEpochOfTheBackupsTest {
                     files.filter(file -> file.toString().endsWith(".roster")).toList()) {
                 Files.delete(kept);
             }
+        }
+    }
+
+    private static void awaitTheStores(SmallExchange exchange) {
+        for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+            long rounds = auditRounds(exchange.nodes.await(member, "up", _ -> true));
+            exchange.nodes.await(member, "through its store", status -> auditRounds(status) > rounds + 1);
         }
     }
 

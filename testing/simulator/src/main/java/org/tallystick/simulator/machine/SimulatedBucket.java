@@ -56,7 +56,7 @@ public final class SimulatedBucket implements ObjectStore {
         hasBeenDown |= state == State.DOWN;
     }
 
-    void endOutage() {
+    public void endOutage() {
         state = state == State.DOWN ? State.SOUND : state;
     }
 
