@@ -8,6 +8,6 @@
 
 **Fix.** The survey notes the end of each stretch that has left the disk, and four threads ask the store for those. The node is not ready until all are answered, so also not while a store has been down since the start. To list every segment would have taken half an hour for 6,000 partitions.
 
-**Cost and limits.** One listing for each such stretch at every start. A single object that is lost inside a stretch is still found only by the audit or a reader.
+**Cost and limits.** One listing for each such stretch at every start. It missed what was lost inside a stretch, which became [CORE-701](bug-core-701.md).
 
 **Test.** `ColdFolderTest.aNodeDoesNotPassForWholeUntilItsStoreHasShownWhatLeftTheDisk`.

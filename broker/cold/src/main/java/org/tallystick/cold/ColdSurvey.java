@@ -1,22 +1,37 @@
 package org.tallystick.cold;
 
+import org.tallystick.cold.segment.SegmentName;
+import java.util.List;
 import java.io.IOException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.storage.history.HoleSurvey;
 
 /**
- * After a start, asks the object store for the end of each stretch that has left the disk. That shows at once if the store is empty, is
- * another one, or has been rolled back, which the audit would find only within its round. Thread-safe.
+ * After a start, and after each resume point, lists the object store's segments for all that is not on the disk. That shows at once what it has
+ * lost, which the audit would find only within its round. Thread-safe.
  */
 record ColdSurvey(ColdParts parts) {
     /** Returns false if nothing waits. */
     boolean step() throws IOException {
-        HoleSurvey survey = parts.store().holeSurvey();
-        return survey.seekNextInCold((partition, height) -> {
-            if (parts.bucket().namesFrom(partition, height, 1).stream().noneMatch(name -> name.holds(height))) {
-                read(partition, height);
+        return parts.store().holeSurvey().seekNextInCold(this::seek);
+    }
+
+    private void seek(HoleSurvey.Stretch stretch) throws IOException {
+        int partition = stretch.partition();
+        long end = stretch.lastHeight();
+        for (long reached = stretch.firstHeight() - 1; reached < end; ) {
+            List<SegmentName> names = parts.bucket().namesFrom(partition, reached + 1, NodeBucket.KEYS_PER_LISTING);
+            if (names.isEmpty()) {
+                read(partition, end);
+                return;
             }
-        });
+            for (SegmentName name : names) {
+                if (reached < end && name.afterHeight() > reached) {
+                    read(partition, Math.min(end, name.afterHeight()));
+                }
+                reached = name.lastHeight();
+            }
+        }
     }
 
     private void read(int partition, long height) throws IOException {

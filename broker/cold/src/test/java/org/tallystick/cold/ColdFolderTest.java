@@ -355,6 +355,24 @@ class ColdFolderTest extends ColdHistoryContract {
         assertThat(node.store.damage().isEmpty()).isEqualTo(!isEmptied);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIfOnlyItsOldestSegmentIsLost(boolean isRebuilt) throws IOException {
+        grow(4, Retention.DEFAULT);
+        goCold();
+        objects.delete(objects.segments().getFirst());
+        if (isRebuilt) {
+            rebuild();
+        } else {
+            restartOn("data", ColdNode.SEAL);
+        }
+
+        assertThat(node.store.findHoles(1000)).isFalse();
+        node.cold().surveys(() -> false).forEach(chore -> chore.step(0, 0));
+
+        assertThat(node.store.damage()).isNotEmpty();
+    }
+
     @Test
     void aBlockIsWrittenAnewThoughItsStartAndItsBatchesSurviveInDifferentObjects() throws IOException {
         grow(3, Retention.DEFAULT);

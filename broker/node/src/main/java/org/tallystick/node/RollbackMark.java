@@ -44,6 +44,7 @@ public final class RollbackMark {
     private long count;
 
     private boolean hasWarned;
+    private boolean isReplaced;
 
     public RollbackMark(NodeConfig config, Consumer<String> warnings) {
         folder = config.dataFolder();
@@ -113,20 +114,31 @@ public final class RollbackMark {
             create(outside);
             // Or the copy that this folder was restored from would now match the mark.
             count++;
-            write(inside);
-            write(outside);
+            write(inside, count);
+            write(outside, count);
             return state;
         } catch (IOException e) {
             throw StorageException.cannotUse(folder.toString(), e);
         }
     }
 
-    /** Makes every copy of the folder so far an old one. Call it only after {@link #settle}. */
+    /**
+     * Makes every copy of the folder so far an old one. Call it only after {@link #settle}.
+     *
+     * @throws StorageException if such a copy has been put in the folder's place, where it must stay an old one
+     */
     synchronized void advance() {
-        count++;
         try {
-            write(inside);
-            write(outside);
+            if (isReplaced) {
+                return;
+            }
+            isReplaced = Files.notExists(inside) || read(inside).orElse(count) < count;
+            if (isReplaced) {
+                throw new StorageException("The data folder " + folder + " was restored or removed while this node ran, so it stops."
+                        + " Start it again once the folder is complete.");
+            }
+            write(inside, count + 1);
+            write(outside, ++count);
         } catch (IOException e) {
             if (!hasWarned) {
                 hasWarned = true;
@@ -139,7 +151,7 @@ public final class RollbackMark {
     }
 
     private void create(Path file) throws IOException {
-        write(file);
+        write(file, count);
         try (var parent = FileChannel.open(file.toAbsolutePath().getParent())) {
             parent.force(true);
         }
@@ -150,7 +162,7 @@ public final class RollbackMark {
     }
 
     /** In place, in one sector and always of one length, so that it needs no free space and holds up no other sync. */
-    private void write(Path file) throws IOException {
+    private static void write(Path file, long count) throws IOException {
         Files.writeString(
                 file, lineOf(count), StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     }

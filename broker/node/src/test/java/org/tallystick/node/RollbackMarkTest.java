@@ -55,6 +55,22 @@ class RollbackMarkTest {
     }
 
     @Test
+    void soHasOneThatWasRestoredUnderItsRunningNode() throws IOException {
+        startsWithAmnesia();
+        Path backup = copyOf(config.dataFolder());
+        var running = new RollbackMark(config, warnings::add);
+        try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
+            running.settle(store, store.recovered());
+        }
+        putInPlace(backup, config.dataFolder());
+
+        assertThatThrownBy(running::advance).hasMessageContaining("restored or removed while this node ran");
+        running.advance();
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
     void soHasAnEmptiedOne() throws IOException {
         startsWithAmnesia();
         Files.move(config.dataFolder(), root.resolve("lost"));

@@ -18,18 +18,20 @@ import org.tallystick.storage.archive.Block;
 public final class HoleSurvey {
     private final BlockLocator blocks;
 
-    /** Each partition with its head at the start. What has been logged since has had no way to leave the disk. */
+    /** Each partition with its head at the start, or at a resume point. What has been logged since has had no way to leave the disk. */
     private final Queue<Height> left = new ArrayDeque<>();
 
-    /** The last height of each stretch that cold history should hold. The count includes those that are being sought. */
-    private final Queue<Height> cold = new ConcurrentLinkedQueue<>();
+    /** Each stretch that cold history should hold. The count includes those that are being sought. */
+    private final Queue<Stretch> cold = new ConcurrentLinkedQueue<>();
 
     private final AtomicInteger unsought = new AtomicInteger();
     private long reached;
 
-    /** Lists the height as damage if cold history lacks it. */
+    public record Stretch(int partition, long firstHeight, long lastHeight) {}
+
+    /** Lists as damage what cold history lacks of it. */
     public interface Search {
-        void seek(int partition, long height) throws IOException;
+        void seek(Stretch stretch) throws IOException;
     }
 
     public HoleSurvey(BlockLocator blocks) {
@@ -42,7 +44,7 @@ public final class HoleSurvey {
 
     /** Looks so many blocks up. Returns true once it is through. */
     public boolean step(int lookUps) {
-        for (int done = 0; done < lookUps && !left.isEmpty(); done++) {
+        for (int done = 0; hasMore() && done < lookUps; done++) {
             int partition = left.element().partition();
             long start = blocks.storeState.startHeight(partition);
             reached = Math.max(reached, start);
@@ -58,12 +60,19 @@ public final class HoleSurvey {
         return left.isEmpty() && unsought.get() == 0;
     }
 
+    private boolean hasMore() {
+        if (left.isEmpty()) {
+            blocks.storeState.takeResumed().ifPresent(left::add);
+        }
+        return !left.isEmpty();
+    }
+
     /** Returns false if nothing waits. What could not be sought waits again. Any thread may call this. */
     public boolean seekNextInCold(Search search) throws IOException {
-        Height next = cold.poll();
+        Stretch next = cold.poll();
         if (next != null) {
             try {
-                search.seek(next.partition(), next.height());
+                search.seek(next);
             } catch (IOException e) {
                 cold.add(next);
                 throw e;
@@ -84,7 +93,7 @@ public final class HoleSurvey {
         }
         long end = Math.max(height, blocks.nextOnDisk(partition, height) - 1);
         unsought.incrementAndGet();
-        cold.add(new Height(partition, end));
+        cold.add(new Stretch(partition, height, end));
         return end;
     }
 

@@ -1,5 +1,8 @@
 package org.tallystick.storage.state;
 
+import org.tallystick.consensus.message.Height;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,6 +41,9 @@ final class JournalState {
     final AppNumbers apps = new AppNumbers();
     final Map<Integer, PartitionState> partitions = new ConcurrentHashMap<>();
     final Catalog catalog;
+
+    /** The resume points that the search for holes has yet to hear of. */
+    final Queue<Height> resumed = new ConcurrentLinkedQueue<>();
     volatile long newestCheckpointMillis;
 
     /** Counts from this start. */
@@ -233,6 +239,7 @@ final class JournalState {
         if (point.head().height() > partition.log.height()) {
             Snapshot startBefore = partition.log.summary().start();
             partition.log.resumeAt(point);
+ resumed.add(new Height(point.partition(), point.head().height()));
             partition.dropSettled();
             noteTrim(startBefore, partition);
         }

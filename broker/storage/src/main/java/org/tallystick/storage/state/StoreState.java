@@ -1,5 +1,6 @@
 package org.tallystick.storage.state;
 
+import org.tallystick.consensus.message.Height;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -379,6 +380,11 @@ public final class StoreState implements TrimState {
     public long checkpointHeight(int partition) {
         PartitionState known = state.partitions.get(partition);
         return known == null ? 0 : known.log.checkpointHeight();
+    }
+
+    /** Gives each resume point that a log has been taken up at once. */
+    public Optional<Height> takeResumed() {
+        return Optional.ofNullable(state.resumed.poll());
     }
 
     /** @param take is called once, under the lock. It replaces any that has not been called yet */
