@@ -23,7 +23,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.simulator.SimulatedExchange;
 import org.tallystick.simulator.world.World;
 
-/** A key is written to a compacted topic and to an ordinary one, and 31 days pass. Only {@link SimulatingLoader} may load it. */
+/** A key is written to a compacted topic and to an ordinary one, and over 31 days pass. Only {@link SimulatingLoader} may load it. */
 public final class MonthOfSilence {
     private final GatewaySimulation simulation;
     private final SimulatedExchange exchange;
@@ -51,12 +51,12 @@ public final class MonthOfSilence {
         gateway().kill();
         exchange.runFor(70 * World.SECOND);
 
-        // Records age only while checkpoints witness it, so the nodes run whenever one is due.
+        // An outage ages no record, so the nodes are only paused between checkpoints. Their monotonic clocks may be 5% slow, and a leader allows for that.
         long gapMicros = TimeUnit.DAYS.toMicros(30) / 64;
-        while (simulation.world.nowMicros() < TimeUnit.DAYS.toMicros(31) + gapMicros) {
-            exchange.cutPowerEverywhere();
+        while (simulation.world.nowMicros() < TimeUnit.DAYS.toMicros(35)) {
+            exchange.machines().forEach(machine -> machine.setPaused(true));
             exchange.runFor(gapMicros);
-            exchange.startAll();
+ exchange.machines().forEach(machine -> machine.setPaused(false));
             exchange.runFor(20 * World.SECOND);
         }
         simulation.startGateway(address);
