@@ -12,6 +12,7 @@ import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Catalog;
@@ -126,7 +127,7 @@ public final class BackupUpdate {
     public void bridgeGovernance(StoppedReplica.Spares others) throws IOException {
         var copy = new GovernanceCopy(store, bucket);
         long before = store.height(Catalog.GOVERNANCE_PARTITION);
-        for (CertifiedRange stranded : ordersGovernance ? copy.stranded() : List.<CertifiedRange>of()) {
+        for (CertifiedRange stranded : ordersGovernance ? copy.stranded(roster.epoch()) : List.<CertifiedRange>of()) {
             copy.bridgeTo(stranded, others).forEach(this::append);
             var _ = append(stranded);
         }
@@ -177,6 +178,9 @@ public final class BackupUpdate {
                 appendSegments(partition, names);
             }
         }
+        if (last != null && last.lastHeight() > store.height(partition)) {
+            passAnExpiredGap(partition, names);
+        }
         if (last != null
                 && last.lastHeight() > store.height(partition)
                 && last.recovery() >= store.localLog().enactedRecovery().number()) {
@@ -184,6 +188,18 @@ public final class BackupUpdate {
                     "Cold history has partition ID " + partition + " up to height " + last.lastHeight()
                             + ", but leads only to height " + store.height(partition)
                             + ". Have every member run `tally recover supply`, and run it again with their files in the folder, before anybody signs.");
+        }
+    }
+
+    /** A trim point is stored only once an hour, but the segments beyond a gap may prove a later one. */
+    private void passAnExpiredGap(int partition, List<SegmentName> names) throws IOException {
+        SuppliedRange first = new StrandedAnchors(store, bucket, ofKeysInUse, partition)
+                .trimPoint()
+                .orElse(null);
+        if (first != null && fitsTheRoster(first) && isOfAKnownTopic(first.range())) {
+            journal.appendAndSync(List.of(new JournalRecord.Amnesia(true)));
+            beginAt(Objects.requireNonNull(first.start()), first.range());
+            appendSegments(partition, names);
         }
     }
 

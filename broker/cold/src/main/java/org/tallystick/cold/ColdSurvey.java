@@ -1,8 +1,8 @@
 package org.tallystick.cold;
 
-import org.tallystick.cold.segment.SegmentName;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
+import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.storage.history.HoleSurvey;
 

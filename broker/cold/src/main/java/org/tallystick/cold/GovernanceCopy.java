@@ -1,13 +1,15 @@
 package org.tallystick.cold;
 
-import org.tallystick.ledger.log.ChainHead;
-import org.tallystick.consensus.recovery.StoppedReplica;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
+import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.Roster;
@@ -77,21 +79,25 @@ final class GovernanceCopy {
         return ranges;
     }
 
-    /** The stored ranges that begin beyond a gap at the end of the folder's log, in their order. */
-    List<CertifiedRange> stranded() throws IOException {
+    /** The stored ranges that reach beyond the folder's log, in their order. There are none if any is of a later epoch. */
+    List<CertifiedRange> stranded(int epoch) throws IOException {
         var ranges = new ArrayList<CertifiedRange>();
-        for (long after : bucket.governanceStarts().tailSet(store.height(LOG) + 1)) {
+        long head = store.height(LOG);
+        NavigableSet<Long> starts = bucket.governanceStarts();
+        for (long after : starts.tailSet(Objects.requireNonNullElse(starts.floor(head), head))) {
             bucket.governanceAfter(after)
-                    .filter(range -> !store.localLog().enactedRecovery().givesUp(range.certificate()))
+                    .filter(range -> range.last().height() > head
+                            && !store.localLog().enactedRecovery().givesUp(range.certificate()))
                     .ifPresent(ranges::add);
         }
-        return ranges;
+        return ranges.stream().anyMatch(range -> range.last().epoch() > epoch) ? List.of() : ranges;
     }
 
     /** Others' batches from the folder's log up to that stranded range. Empty unless they link to it, so they are of this node's branch. */
     List<CertifiedRange> bridgeTo(CertifiedRange stranded, StoppedReplica.Spares others) {
         var bridge = new ArrayList<CertifiedRange>();
-        for (ChainHead reached = store.localLog().head(LOG); reached.height() < stranded.first().height() - 1; ) {
+        for (ChainHead reached = store.localLog().head(LOG);
+                reached.height() < stranded.first().height() - 1; ) {
             CertifiedRange next = others.after(LOG, reached.height()).orElse(null);
             if (next == null || !next.first().follows(reached)) {
                 return List.of();
@@ -99,7 +105,11 @@ final class GovernanceCopy {
             bridge.add(next);
             reached = next.last().head();
         }
-        return !bridge.isEmpty() && bridge.getLast().batches().stream().anyMatch(batch -> stranded.first().follows(batch)) ? bridge : List.of();
+        return !bridge.isEmpty()
+                        && bridge.getLast().batches().stream()
+                                .anyMatch(batch -> stranded.first().follows(batch))
+                ? bridge
+                : List.of();
     }
 
     /** What leads from the folder's log to that change. Empty unless the hashes link the two, so nothing of a lost branch is returned. */

@@ -1,6 +1,5 @@
 package org.tallystick.cold;
 
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -9,10 +8,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
 import org.tallystick.cold.segment.SegmentDirectory;
@@ -236,7 +237,7 @@ final class NodeBucket {
     }
 
     /** The heights after which ranges of the governance log are stored, in their order. */
-    SortedSet<Long> governanceStarts() throws IOException {
+    NavigableSet<Long> governanceStarts() throws IOException {
         String folder = prefix + "governance/";
         var heights = new TreeSet<Long>();
         for (int known = -1; known < heights.size() && heights.size() < BackupUpdate.MAX_SEGMENTS; ) {

@@ -1,16 +1,5 @@
 package org.tallystick.cold;
 
-import org.tallystick.cold.segment.SegmentDirectory;
-import org.tallystick.cold.segment.SegmentName;
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.Accumulator;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Anchor;
-import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -18,9 +7,23 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.cold.segment.SegmentDirectory;
+import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.history.HistoryStretch;
 
 /**
@@ -46,7 +49,9 @@ final class StrandedAnchors {
         this.bucket = bucket;
         this.partition = partition;
         names = bucket.namesFrom(partition, store.height(partition) + 1, BackupUpdate.MAX_SEGMENTS);
-        checkpoint = lastUpTo(Long.MAX_VALUE, (name, directory, block) -> checkpointIn(bucket.bodyOf(name, directory, block), verifier))
+        checkpoint = lastUpTo(
+                        Long.MAX_VALUE,
+                        (name, directory, block) -> checkpointIn(bucket.bodyOf(name, directory, block), verifier))
                 .orElse(null);
     }
 
@@ -64,6 +69,33 @@ final class StrandedAnchors {
         }
     }
 
+    /** That of the last checkpoint, with the batches that follow it. Empty if the folder goes beyond it, or it lies in a gap. */
+    Optional<SuppliedRange> trimPoint() throws IOException {
+        CertifiedCheckpoint trim = checkpoint;
+        long height = trim == null ? 0 : trim.checkpoint().start().height();
+        if (trim == null || height < Math.max(1, store.height(partition))) {
+            return Optional.empty();
+        }
+        return lastUpTo(height + 1, (name, directory, block) -> {
+            if (block.last().height() <= height) {
+                return Optional.empty();
+            }
+            CertifiedRange body = bucket.bodyOf(name, directory, block);
+            int expired = (int) (height - block.parent().height());
+            BlockStart state =
+                    startOf(name, directory, block).after(body.batches().subList(0, expired));
+            return Optional.of(new SuppliedRange(
+                    new LogStart(trim, state.history(), state.sequences().entries()),
+                    new CertifiedRange(
+                            body.batches().subList(expired, body.batches().size()), body.certificate())));
+        });
+    }
+
+    private BlockStart startOf(SegmentName name, SegmentDirectory directory, SegmentDirectory.Entry block)
+            throws IOException {
+        return directory.startOf(block, ByteBuffer.wrap(bucket.blockBytes(name, block.position(), block.startBytes())));
+    }
+
     private Optional<CertifiedCheckpoint> checkpointIn(CertifiedRange range, Verifier verifier) {
         try {
             verifier.verify(range);
@@ -74,7 +106,8 @@ final class StrandedAnchors {
                 .filter(Batch::isCheckpoint)
                 .findFirst()
                 .filter(_ -> !store.localLog().enactedRecovery().givesUp(range.certificate()))
-                .map(last -> CertifiedCheckpoint.of(range, (int) (last.height() - range.first().height())));
+                .map(last -> CertifiedCheckpoint.of(
+                        range, (int) (last.height() - range.first().height())));
     }
 
     private HistoryStretch holding(long height, StoppedReplica.Spares others) throws IOException {
@@ -83,7 +116,9 @@ final class StrandedAnchors {
             return known.getValue();
         }
         long head = store.height(partition);
-        HistoryStretch stretch = height <= head ? inFolder(height) : lastUpTo(height, this::stretchOf).orElseGet(() -> inFolder(head));
+        HistoryStretch stretch = height <= head
+                ? inFolder(height)
+                : lastUpTo(height, this::stretchOf).orElseGet(() -> inFolder(head));
         while (stretch.lastHeight() < height) {
             stretch = stretch.then(hashesOf(others.after(partition, stretch.lastHeight())
                     .orElseThrow(() -> new DamagedHistoryException("Nobody has supplied height " + height, null))));
@@ -96,27 +131,31 @@ final class StrandedAnchors {
         return height == 0
                 ? new HistoryStretch(new Accumulator(), List.of())
                 : new HistoryStretch(
-                        store.localLog().stateAfter(partition, height - 1).orElseThrow().history(),
+                        store.localLog()
+                                .stateAfter(partition, height - 1)
+                                .orElseThrow()
+                                .history(),
                         hashesOf(store.read(partition, height - 1, 1).orElseThrow()));
     }
 
-    private Optional<HistoryStretch> stretchOf(SegmentName name, SegmentDirectory directory, SegmentDirectory.Entry block)
-            throws IOException {
-        byte[] start = bucket.blockBytes(name, block.position(), block.startBytes());
+    private Optional<HistoryStretch> stretchOf(
+            SegmentName name, SegmentDirectory directory, SegmentDirectory.Entry block) throws IOException {
         return Optional.of(new HistoryStretch(
-                directory.startOf(block, ByteBuffer.wrap(start)).history(), hashesOf(bucket.bodyOf(name, directory, block))));
+                startOf(name, directory, block).history(), hashesOf(bucket.bodyOf(name, directory, block))));
     }
 
     /** Searches the intact blocks that begin at or below the height, from the last. */
     private <T> Optional<T> lastUpTo(long height, BlockSearch<T> search) throws IOException {
         for (SegmentName name : names.reversed()) {
-            SegmentDirectory directory = name.lastHeight() <= height || name.holds(height) ? intactDirectoryOf(name) : null;
+            SegmentDirectory directory =
+                    name.lastHeight() <= height || name.holds(height) ? intactDirectoryOf(name) : null;
             if (directory == null) {
                 continue;
             }
             for (SegmentDirectory.Entry block : directory.blocks().reversed()) {
                 try {
-                    Optional<T> found = block.parent().height() < height ? search.in(name, directory, block) : Optional.empty();
+                    Optional<T> found =
+                            block.parent().height() < height ? search.in(name, directory, block) : Optional.empty();
                     if (found.isPresent()) {
                         return found;
                     }

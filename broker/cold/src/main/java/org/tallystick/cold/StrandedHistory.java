@@ -1,18 +1,18 @@
 package org.tallystick.cold;
 
-import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.consensus.recovery.RecoveryPlanner;
-import org.tallystick.consensus.recovery.StoppedReplica;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.tallystick.cold.segment.SegmentDirectory;
 import org.tallystick.cold.segment.SegmentName;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -28,11 +28,11 @@ public final class StrandedHistory {
     private final Store store;
     private final NodeBucket bucket;
     private final Verifier verifier;
- private final boolean ordersGovernance;
+    private final boolean ordersGovernance;
     private final Map<Integer, StrandedAnchors> anchors = new HashMap<>();
 
     StrandedHistory(Store store, NodeBucket bucket, Verifier verifier, boolean ordersGovernance) {
- this.ordersGovernance = ordersGovernance;
+        this.ordersGovernance = ordersGovernance;
         this.store = store;
         this.bucket = bucket;
         this.verifier = verifier;
@@ -41,7 +41,7 @@ public final class StrandedHistory {
     /** Lets the replica report and supply what is stranded. */
     public void addTo(StoppedReplica replica) throws IOException {
         ends().forEach(replica::addStranded);
- governance().forEach(range -> replica.addStranded(range.certificate()));
+        governance().forEach(range -> replica.addStranded(range.certificate()));
     }
 
     /**
@@ -62,13 +62,19 @@ public final class StrandedHistory {
         asking(this::governance).forEach(range -> beyondGaps.accept(new SuppliedRange(null, range)));
         for (int partition : replica.damage().keySet()) {
             for (SegmentName name : asking(() -> namesBeyondTheFolder(partition))) {
-                asking(() -> blocksOf(name)).forEach(block -> beyondGaps.accept(new SuppliedRange(null, anchored(block, others))));
+                asking(() -> blocksOf(name))
+                        .forEach(block -> beyondGaps.accept(new SuppliedRange(null, anchored(block, others))));
             }
         }
     }
 
     private List<CertifiedRange> governance() throws IOException {
-        return ordersGovernance ? new GovernanceCopy(store, bucket).stranded().stream().filter(this::isProven).toList() : List.of();
+        return ordersGovernance
+                ? new GovernanceCopy(store, bucket)
+                        .stranded(verifier.roster().epoch()).stream()
+                                .filter(this::isProven)
+                                .toList()
+                : List.of();
     }
 
     private static <T> T asking(NodeBucket.Request<T> request) {
@@ -102,7 +108,8 @@ public final class StrandedHistory {
     private Optional<CertifiedRange> after(int partition, long height) throws IOException {
         for (SegmentName name :
                 ColdLog.holding(bucket.namesFrom(partition, height + 1, NodeBucket.MAX_CANDIDATES), height + 1)) {
-            CertifiedRange block = blockOf(name, height + 1, verifier.trustingRetiredKeys()).orElse(null);
+            CertifiedRange block =
+                    blockOf(name, height + 1, verifier.trustingRetiredKeys()).orElse(null);
             if (block != null) {
                 return Optional.of(new CertifiedRange(
                         block.batches().stream()
@@ -118,7 +125,8 @@ public final class StrandedHistory {
         var blocks = new ArrayList<CertifiedRange>();
         try {
             for (SegmentDirectory.Entry block : bucket.directoryOf(name).blocks()) {
-                blockOf(name, block.last().height(), verifier.trustingRetiredKeys()).ifPresent(blocks::add);
+                blockOf(name, block.last().height(), verifier.trustingRetiredKeys())
+                        .ifPresent(blocks::add);
             }
         } catch (MalformedException damaged) {
             // It is another gap.
@@ -134,7 +142,8 @@ public final class StrandedHistory {
         StrandedAnchors ofPartition = anchors.computeIfAbsent(
                 range.partition(), partition -> asking(() -> new StrandedAnchors(store, bucket, verifier, partition)));
         return asking(() -> ofPartition.at(range.last().height(), others))
-                .map(anchor -> new CertifiedRange(range.batches(), range.certificate().bare().with(anchor)))
+                .map(anchor -> new CertifiedRange(
+                        range.batches(), range.certificate().bare().with(anchor)))
                 .filter(this::isProven)
                 .orElse(range);
     }

@@ -319,6 +319,23 @@ class ColdFolderTest extends ColdHistoryContract {
     }
 
     @Test
+    void aRecoveryPassesAGapThatHasExpired() throws IOException {
+        grow(5, Retention.DEFAULT);
+        String second = objects.segments().get(1);
+        grow(1, new Retention(Retention.UNLIMITED, 1_000_000));
+        node.pass(DAY_MILLIS);
+        for (String key : List.copyOf(objects.keys)) {
+            if (key.equals(second) || key.contains("/starts/")) {
+                objects.delete(key);
+            }
+        }
+
+        recoverFrom(List.of());
+
+        assertThat(node.store.height(PARTITION)).isEqualTo(log.head().height());
+    }
+
+    @Test
     void aRecoveryFindsAPartitionByItsSegmentsAlone() throws IOException {
         grow(2, Retention.DEFAULT);
         node.pass(DAY_MILLIS);

@@ -1,6 +1,5 @@
 package org.tallystick.cold;
 
-import org.tallystick.consensus.durable.DamagedHistoryException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.cold.PeersLog.PARTITION;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.cold.objects.ObjectStore;
 import org.tallystick.cold.segment.Seal;
 import org.tallystick.consensus.durable.CertifiedBatch;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
@@ -100,7 +100,9 @@ abstract class ColdHistoryContract {
         node.pass(KEEP_MILLIS);
 
         assertThat(node.firstOnDisk()).isLessThanOrEqualTo(cold + 1);
-        assertThatThrownBy(() -> node.store.read(PARTITION, 0, 1)).hasMessageContaining("it is down").matches(e -> e instanceof DamagedHistoryException failure && failure.isOutage());
+        assertThatThrownBy(() -> node.store.read(PARTITION, 0, 1))
+                .hasMessageContaining("it is down")
+                .matches(e -> e instanceof DamagedHistoryException failure && failure.isOutage());
         assertThat(node.store.damage()).isEmpty();
         assertThat(node.store.checkpoint(PARTITION)).isPresent();
         assertThat(node.cold().counters().failures.sum()).isPositive();

@@ -7,7 +7,6 @@ import static org.tallystick.consensus.LeakedKeys.LYING_LEADER;
 import static org.tallystick.consensus.LeakedKeys.PARTITION;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
 
-import org.tallystick.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -157,7 +157,8 @@ class LostTrimPointTest {
         assertThat(WIPED)
                 .as("members that should store the first batch")
                 .allMatch(member -> rig.node(member).journal().stream()
-                        .anyMatch(record -> record instanceof JournalRecord.Held(Batch batch) && batch.hash().equals(kept.getFirst().first().hash())));
+                        .anyMatch(record -> record instanceof JournalRecord.Held(Batch batch)
+                                && batch.hash().equals(kept.getFirst().first().hash())));
     }
 
     private SuppliedRange afterTheLostTrimPoint() {

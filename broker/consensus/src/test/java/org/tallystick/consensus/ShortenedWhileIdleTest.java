@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
@@ -54,7 +54,9 @@ class ShortenedWhileIdleTest {
     @KnownBug("STORE-213")
     void alsoIfMostOfThemHave() {
         exchange.happensWithin(720 * SECOND, () -> false);
-        IntStream.range(0, 4).forEach(member -> exchange.start(0, member, exchange.node(0, member).journal()));
+        IntStream.range(0, 4)
+                .forEach(member ->
+                        exchange.start(0, member, exchange.node(0, member).journal()));
         exchange.runFor(30 * SECOND);
 
         assertThat(isTrimmedAfterTheCutWithin(100 * SECOND)).isTrue();

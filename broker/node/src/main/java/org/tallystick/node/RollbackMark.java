@@ -134,8 +134,9 @@ public final class RollbackMark {
             }
             isReplaced = Files.notExists(inside) || read(inside).orElse(count) < count;
             if (isReplaced) {
-                throw new StorageException("The data folder " + folder + " was restored or removed while this node ran, so it stops."
-                        + " Start it again once the folder is complete.");
+                throw new StorageException(
+                        "The data folder " + folder + " was restored or removed while this node ran, so it stops."
+                                + " Start it again once the folder is complete.");
             }
             write(inside, count + 1);
             write(outside, ++count);

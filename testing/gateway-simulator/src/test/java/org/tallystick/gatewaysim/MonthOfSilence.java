@@ -51,12 +51,13 @@ public final class MonthOfSilence {
         gateway().kill();
         exchange.runFor(70 * World.SECOND);
 
-        // An outage ages no record, so the nodes are only paused between checkpoints. Their monotonic clocks may be 5% slow, and a leader allows for that.
+        // An outage ages no record, so the nodes are only paused between checkpoints. Their monotonic clocks may be 5%
+        // slow, and a leader allows for that.
         long gapMicros = TimeUnit.DAYS.toMicros(30) / 64;
         while (simulation.world.nowMicros() < TimeUnit.DAYS.toMicros(35)) {
             exchange.machines().forEach(machine -> machine.setPaused(true));
             exchange.runFor(gapMicros);
- exchange.machines().forEach(machine -> machine.setPaused(false));
+            exchange.machines().forEach(machine -> machine.setPaused(false));
             exchange.runFor(20 * World.SECOND);
         }
         simulation.startGateway(address);

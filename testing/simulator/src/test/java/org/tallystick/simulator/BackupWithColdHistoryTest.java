@@ -1,6 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.tallystick.cold.ColdSettings;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -286,7 +286,11 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
 
     /** Those lack the governance log. */
     private void recoverFromStoresOfLevelTwo() {
-        recover(all, all, _ -> all.forEach(machine -> Objects.requireNonNull(machine.storage().bucket()).lose(key -> key.contains("/governance/"))));
+        recover(
+                all,
+                all,
+                _ -> all.forEach(machine ->
+                        Objects.requireNonNull(machine.storage().bucket()).lose(key -> key.contains("/governance/"))));
     }
 
     private boolean hasUploadedItsHead(SimulatedMachine machine) {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;

@@ -1,6 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.simulator.app.SubscriberApp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.machine.SimulatedBucket;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.SimulatedMembers;

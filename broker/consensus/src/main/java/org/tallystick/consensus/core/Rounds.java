@@ -170,9 +170,10 @@ public final class Rounds {
 
     /** They have a smaller window of their own, so that the two together stay well within what a follower holds. Those that somebody waits for have half as much again. */
     boolean hasRoomForCheckpoints(int member, long windowBytes, boolean isAwaited) {
- int quarters = isAwaited ? 3 : 2;
+        int quarters = isAwaited ? 3 : 2;
         Share share = shares.get(member);
-        return share.checkpointBytes <= windowBytes / 4 * quarters && share.roundsWithCheckpoints < MAX_ROUNDS_PER_PROPOSER / 8 * quarters;
+        return share.checkpointBytes <= windowBytes / 4 * quarters
+                && share.roundsWithCheckpoints < MAX_ROUNDS_PER_PROPOSER / 8 * quarters;
     }
 
     void expire(long now, boolean isFarBehind) {

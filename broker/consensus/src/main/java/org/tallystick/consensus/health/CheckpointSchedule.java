@@ -1,6 +1,5 @@
 package org.tallystick.consensus.health;
 
-import org.tallystick.ledger.log.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -13,6 +12,7 @@ import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
@@ -72,10 +72,12 @@ public final class CheckpointSchedule {
     /** True if it backs a checkpoint whose date some voter's clock may refuse. Records behind that would fill the leader's window. */
     public boolean backsADoubtfulCheckpoint(Partition partition) {
         Batch last = partition.chain.lastBacked();
-        return last != null && last.isCheckpoint()
+        return last != null
+                && last.isCheckpoint()
                 && peers.others().stream()
                         .anyMatch(peer -> peers.isAlive(peer.member)
-                                && Math.abs(peer.wallAheadMillis) > partition.chain.retention().clockSlackMillis());
+                                && Math.abs(peer.wallAheadMillis)
+                                        > partition.chain.retention().clockSlackMillis());
     }
 
     /** True if nobody waits for the partition's next checkpoint. */

@@ -317,7 +317,7 @@ public final class Proposer {
         boolean isAwaited = partition.inherited() != null || !checkpointSchedule.isRoutine(partition);
         boolean hasRoom = core.hasRoomForCheckpoints(windowBytes, isAwaited);
         if (!hasRoom) {
- isAnyAwaited |= isAwaited;
+            isAnyAwaited |= isAwaited;
             awaitingRoom.add(partition);
         }
         return hasRoom;

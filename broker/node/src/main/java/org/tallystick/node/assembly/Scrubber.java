@@ -103,7 +103,8 @@ public final class Scrubber implements RepairFetcher.Damaged {
 
     @Override
     public boolean repair(CertifiedRange range, @Nullable LogStart start) {
-        boolean isRefill = store.localLog().belongsInCold(range.partition(), range.first().height());
+        boolean isRefill =
+                store.localLog().belongsInCold(range.partition(), range.first().height());
         boolean hasHelped = store.repair(range, start);
         repaired.increment(hasHelped && !isRefill ? 1 : 0);
         if (start != null) {

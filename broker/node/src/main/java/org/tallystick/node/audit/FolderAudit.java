@@ -157,7 +157,10 @@ public final class FolderAudit {
                         ? "no file holds them. If the node has cold history, audit it with --node"
                         : e.getCause().getMessage();
                 problem = "the batches at heights " + (before + 1) + " to " + height + offsetAfter(chain)
-                        + (e.isOutage() ? " could not be checked: " : e.getCause() == null ? " are missing: " : " are damaged: ") + why;
+                        + (e.isOutage()
+                                ? " could not be checked: "
+                                : e.getCause() == null ? " are missing: " : " are damaged: ")
+                        + why;
             }
             if (problem != null) {
                 report.onProblem("In " + log.name() + ", " + problem + ".");

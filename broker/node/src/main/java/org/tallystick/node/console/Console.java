@@ -153,7 +153,9 @@ public final class Console {
         } catch (DamagedHistoryException e) {
             return Response.text(
                     503,
-                    e.isOutage() ? "This node cannot read that part of its history for now. Other members hold it too." : "This node's copy is damaged here, and its scrub will repair it. Other members hold good ones.");
+                    e.isOutage()
+                            ? "This node cannot read that part of its history for now. Other members hold it too."
+                            : "This node's copy is damaged here, and its scrub will repair it. Other members hold good ones.");
         }
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.node.recovery;
 
-import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,8 @@ public final class NodeRecovery {
      */
     public long supply(Collection<ShownReceipt> receipts) throws IOException {
         StoppedReplica.Spares others = this::suppliedAfter;
-        boolean hasCold = config.cold() != null && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered(), others));
+        boolean hasCold = config.cold() != null
+                && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered(), others));
         return onStoppedNode(hasCold, (replica, inCold) -> {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
@@ -200,7 +201,7 @@ public final class NodeRecovery {
                         number,
                         config.keys().signing(),
                         (out, beyondGaps) -> {
- ranges.accept(out, beyondGaps);
+                            ranges.accept(out, beyondGaps);
                             return replica.damage().isEmpty();
                         },
                         headers);
@@ -214,8 +215,8 @@ public final class NodeRecovery {
 
     /** Batches from the folder's files that can stand in for damaged ones. */
     private Optional<CertifiedRange> suppliedAfter(int partition, long height) {
- // What proves a range does not depend on the recovery's number.
- var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), 1);
+        // What proves a range does not depend on the recovery's number.
+        var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), 1);
         var found = new ArrayList<CertifiedRange>();
         RecoveryFolder.PartReader<SuppliedRange> search = next -> {
             if (found.isEmpty()) {
@@ -224,8 +225,7 @@ public final class NodeRecovery {
         };
         try {
             for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
-                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
-.read(search, search, _ -> {});
+                var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).read(search, search, _ -> {});
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -330,13 +330,14 @@ public final class NodeRecovery {
     }
 
     /** Returns false if there is none to be read. A folder that is neither restored nor empty holds all that its store does. */
-    private boolean addColdHistory(Store store, @Nullable ColdStore cold, RecoveredState state, StoppedReplica.Spares others) {
+    private boolean addColdHistory(
+            Store store, @Nullable ColdStore cold, RecoveredState state, StoppedReplica.Spares others) {
         try {
             if (cold != null) {
                 BackupUpdate update = cold.updateOf(store, journalOf(store), seat, notes);
                 requireRoster(update.latestRoster());
                 update.addWhatFollows(state.recovery());
- update.bridgeGovernance(others);
+                update.bridgeGovernance(others);
             }
             return cold != null;
         } catch (IOException e) {

@@ -1,6 +1,5 @@
 package org.tallystick.node.recovery;
 
-import java.util.function.BiPredicate;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.io.IOException;
@@ -8,9 +7,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
@@ -68,7 +67,9 @@ final class SupplyFile {
                 addToHash(part);
                 parts.accept(part);
             };
-            boolean isWhole = ranges.test(hashed::accept, range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
+            boolean isWhole = ranges.test(
+                    hashed::accept,
+                    range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
             headers.forEach(header -> hashed.accept(out -> out.u8(HEADER).put(header)));
             Signature signature = nodeKey.sign(message(exchange, number, isWhole));
             parts.accept(out -> out.u8(SEAL).bool(isWhole).put(signature));
@@ -84,7 +85,9 @@ final class SupplyFile {
 
     /** The same, with the ranges beyond a gap. */
     Optional<String> read(
-            RecoveryFolder.PartReader<SuppliedRange> ranges, RecoveryFolder.PartReader<SuppliedRange> stranded, RecoveryFolder.PartReader<CertifiedHeader> headers)
+            RecoveryFolder.PartReader<SuppliedRange> ranges,
+            RecoveryFolder.PartReader<SuppliedRange> stranded,
+            RecoveryFolder.PartReader<CertifiedHeader> headers)
             throws IOException {
         return folder.read(member, kind, in -> in.raw(in.remaining()), part -> {
             require(ending == null && part.length > 0, "it has a part too many");
@@ -95,8 +98,8 @@ final class SupplyFile {
             addToHash(out -> out.raw(part));
             if (part[0] == HEADER) {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
-} else if (part[0] == STRANDED) {
- stranded.accept(afterFirstByte(part, SuppliedRange::read));
+            } else if (part[0] == STRANDED) {
+                stranded.accept(afterFirstByte(part, SuppliedRange::read));
             } else {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);

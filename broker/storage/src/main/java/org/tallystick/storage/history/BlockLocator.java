@@ -81,7 +81,7 @@ public final class BlockLocator {
         }
         if (problem instanceof NoDescriptorException) {
             throw DamagedHistoryException.outage(
-"Partition " + partition + ": " + problem.getMessage()
+                    "Partition " + partition + ": " + problem.getMessage()
                             + ". Nothing is damaged. Raise the limit on open files.",
                     problem);
         }

@@ -1,16 +1,10 @@
 package org.tallystick.storage.history;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.crypto.Accumulator;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.SequenceTable;
@@ -69,14 +63,17 @@ public final class HistoryProofs {
             if (!bounds.holds(height) || size < height || size > bounds.head().height()) {
                 return Optional.empty();
             }
-            return Optional.of(HistoryStretch.pathOf(height, size, at -> blocks.use(partition, at, HistoryProofs::stretchOf)));
+            return Optional.of(
+                    HistoryStretch.pathOf(height, size, at -> blocks.use(partition, at, HistoryProofs::stretchOf)));
         });
     }
 
     private static HistoryStretch stretchOf(Block block) throws IOException {
         return new HistoryStretch(
                 block.start().history(),
-                block.readAll().batches().stream().map(batch -> BatchHeader.read(new ByteReader(batch)).hash()).toList());
+                block.readAll().batches().stream()
+                        .map(batch -> BatchHeader.read(new ByteReader(batch)).hash())
+                        .toList());
     }
 
     private Optional<CertifiedCheckpoint> checkpointIn(LogBounds bounds) throws BlockLocator.TrimmedException {

@@ -1,16 +1,15 @@
 package org.tallystick.storage.state;
 
-import org.tallystick.consensus.message.Height;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.durable.StoredCounters;
 import org.tallystick.consensus.env.LongsByPartition;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -44,6 +44,7 @@ final class JournalState {
 
     /** The resume points that the search for holes has yet to hear of. */
     final Queue<Height> resumed = new ConcurrentLinkedQueue<>();
+
     volatile long newestCheckpointMillis;
 
     /** Counts from this start. */
@@ -239,7 +240,7 @@ final class JournalState {
         if (point.head().height() > partition.log.height()) {
             Snapshot startBefore = partition.log.summary().start();
             partition.log.resumeAt(point);
- resumed.add(new Height(point.partition(), point.head().height()));
+            resumed.add(new Height(point.partition(), point.head().height()));
             partition.dropSettled();
             noteTrim(startBefore, partition);
         }

@@ -1,6 +1,5 @@
 package org.tallystick.storage.state;
 
-import org.tallystick.consensus.message.Height;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.durable.ResumePoint;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;

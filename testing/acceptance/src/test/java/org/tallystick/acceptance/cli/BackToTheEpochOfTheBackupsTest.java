@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.NodeConfig;
@@ -71,7 +71,7 @@ class BackToTheEpochOfTheBackupsTest {
             LocalColdStores.addTo(exchange.files, Map.of("uploadSeconds", 2, "auditSeconds", 2));
             exchange.nodes.startAll();
             exchange.rotateNodeKeys(ROTATED);
-awaitTheStores(exchange);
+            awaitTheStores(exchange);
             exchange.nodes.killAll();
 
             Path latest = hasAnybodyTheRoster ? folder.resolve("latest.json") : rosterFromColdHistory(exchange);
@@ -111,7 +111,10 @@ awaitTheStores(exchange);
             for (int member = 0; lackDecisions && member < SmallExchange.MEMBERS; member++) {
                 String name = member + EARLIER_TOPIC;
                 exchange.tally("topic create " + name).succeeded();
-                exchange.nodes.await(0, "one of four that have stored it", _ -> objectsWith(name, DECISIONS).size() == SmallExchange.MEMBERS);
+                exchange.nodes.await(
+                        0,
+                        "one of four that have stored it",
+                        _ -> objectsWith(name, DECISIONS).size() == SmallExchange.MEMBERS);
             }
             exchange.tally("topic create releases --partitions 1").succeeded();
             List<String> sent = IntStream.range(0, 5)
@@ -126,15 +129,15 @@ awaitTheStores(exchange);
             }
             for (int member = 0; member < changesOfKeys; member++) {
                 exchange.rotateNodeKeys(member, "next-" + member);
- Files.copy(folder.resolve("latest.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+                Files.copy(folder.resolve("latest.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
             }
             awaitTheStores(exchange);
             exchange.nodes.nodes().forEach(LocalNode::wipe);
             for (int member = 0; member < SmallExchange.MEMBERS; member++) {
                 Files.delete(objectsWith(sent.get(member), SEGMENTS).get(member));
- if (lackDecisions) {
- Files.delete(objectsWith(member + EARLIER_TOPIC, DECISIONS).get(member));
-}
+                if (lackDecisions) {
+                    Files.delete(objectsWith(member + EARLIER_TOPIC, DECISIONS).get(member));
+                }
             }
             List<String> nodes = IntStream.range(0, SmallExchange.MEMBERS)
                     .mapToObj(member -> exchange.files.configFile(member) + " recovery-1")
@@ -142,7 +145,8 @@ awaitTheStores(exchange);
 
             nodes.forEach(node ->
                     exchange.tally("recover report " + node + " --number 1").succeeded());
-            exchange.as(0, "recover sign recovery-1").failedSaying(changesOfKeys == 0 ? "has not supplied" : "only retired keys");
+            exchange.as(0, "recover sign recovery-1")
+                    .failedSaying(changesOfKeys == 0 ? "has not supplied" : "only retired keys");
             nodes.forEach(node -> exchange.tally("recover supply " + node));
             nodes.forEach(node -> exchange.tally("recover supply " + node).succeeded());
             signAndEnact(exchange, 1);
@@ -156,9 +160,7 @@ awaitTheStores(exchange);
     /** In the order of the members' folders. */
     private List<Path> objectsWith(String text, String names) {
         return TallyProcess.start(
-                        folder,
-                        Map.of(),
-                        List.of("grep", "-rls", "--include=" + names, text.substring(0, 20), "."))
+                        folder, Map.of(), List.of("grep", "-rls", "--include=" + names, text.substring(0, 20), "."))
                 .finish()
                 .lines()
                 .stream()
