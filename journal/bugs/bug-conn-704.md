@@ -13,8 +13,8 @@ In the first, the gateway logged one warning that a batch had failed because a r
 **Cause, from reading.** The held batches go to the library under the numbers that follow the lost ones. `Sequencer.onGapAfterRecovery` fails all that are in slices with `OUTCOME_UNKNOWN`, and nobody sends a batch with `acks=0` again.
 The gateway could hold such batches back until it has a quorum's word on how far its ID has come.
 
-**Fix.** `PlainPublisher.holdBackAfterALapse` does that, whenever the partition's group has been unheard for 3 s.
+**Fix.** `PlainPublisher.holdBackAfterALapse` does that, whenever the partition's group has been unheard for 3 s. With that alone the tester's case still lost 2,006 of 2,752 records. The first failure closed the connection, and most of them lay in its socket. So an unknown outcome is now only logged, and ends no later batch.
 
 **Cost.** After such a pause, a partition's first batch with `acks=0` takes two more round trips. Those from an outage's first 3 s are sent, and still fail after a loss. To send them again could double them.
 
-**Test.** `ProducersThroughALossTest`.
+**Test.** `ProducersThroughALossTest` and `KafkaConnectionTest`.

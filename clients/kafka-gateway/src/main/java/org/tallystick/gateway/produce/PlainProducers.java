@@ -194,7 +194,7 @@ final class PlainProducers {
     }
 
     private static void fail(Pending pending, Throwable error) {
-        if (KafkaErrors.asKafkas(error) instanceof RetriableException) {
+        if (!pending.deadline.isNever() && KafkaErrors.asKafkas(error) instanceof RetriableException) {
             pending.from.refusedAtNanos.put(pending.partition, System.nanoTime());
             if (pending.deadline.hasPassed() || pending.from.refusedAtNanos.size() > MAX_REFUSED_PARTITIONS) {
                 pending.from.end();

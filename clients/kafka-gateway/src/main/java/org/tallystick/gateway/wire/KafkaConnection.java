@@ -395,8 +395,14 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         answer.responses().stream()
                 .flatMap(topic -> topic.partitionResponses().stream())
                 .filter(part -> part.errorCode() != Errors.NONE.code())
-                .findFirst()
-                .ifPresent(part -> closeAndSay("A batch with acks=0 failed. " + part.errorMessage()));
+                .forEach(part -> {
+                    if (part.errorCode() == Errors.REQUEST_TIMED_OUT.code()) {
+                        // To close would drop all that has waited in the socket through an outage.
+                        LOG.warn("A batch with acks=0 failed, or its outcome is unknown. {}", part.errorMessage());
+                    } else {
+                        closeAndSay("A batch with acks=0 failed. " + part.errorMessage());
+                    }
+                });
     }
 
     /** For a reason that the client is not told, and its operator needs. */

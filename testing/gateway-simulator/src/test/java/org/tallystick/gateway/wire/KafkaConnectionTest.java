@@ -17,8 +17,10 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Utils;
@@ -124,6 +126,25 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
         answers.getFirst().complete(new MetadataResponseData());
         channel.runPendingTasks();
         assertThat(shares.freeBytes()).isEqualTo(freeAtFirst);
+    }
+
+    @Test
+    void anUnknownOutcomeDoesNotDropTheUnansweredBatchesBehindItThoughARefusalDoes() {
+        failABatchWithoutAcks(Errors.REQUEST_TIMED_OUT);
+        assertThat(channel.isOpen()).isTrue();
+
+        failABatchWithoutAcks(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    private void failABatchWithoutAcks(Errors error) {
+        // No transaction, and zeros for acks, the timeout and the topics.
+        send(ApiKeys.PRODUCE, 3, ByteBuffer.allocate(12).putShort(0, (short) -1));
+        var part = new ProduceResponseData.PartitionProduceResponse().setErrorCode(error.code());
+        var answer = new ProduceResponseData();
+        answer.responses().add(new ProduceResponseData.TopicProduceResponse().setPartitionResponses(List.of(part)));
+        answers.getLast().complete(answer);
+        channel.runPendingTasks();
     }
 
     private void send(ApiKeys api, int version, ByteBuffer body) {
