@@ -290,6 +290,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-5](bug-kc-5.md) | KC-5: the resend of a message that was sealed under a lost key was called a conflict |
 | [bug-hist-203](bug-hist-203.md) | HIST-203: a publisher in a healthy group stayed stuck until group 0 was back |
 | [bug-proof-201](bug-proof-201.md) | PROOF-201: after one member's restart, an exact stretch could not be exported |
+| [bug-kc-26](bug-kc-26.md) | KC-26: a restarted app whose clock was behind got an unknown outcome |
 | [bug-kc-11](bug-kc-11.md) | KC-11: a restarted client believed retired keys again |
 | [bug-kc-13](bug-kc-13.md) | KC-13: a removed reader could open messages for eleven minutes |
 | [bug-kc-23](bug-kc-23.md) | KC-23: messages to encrypted topics failed after a recovery that lost nothing |

@@ -12,4 +12,6 @@ A second form still showed after that commit, in its one run. The newer process'
 
 **The cause.** `PublisherIds.isOfASuccessor` tells which process is newer by its session, which is its start time by its own clock. In the second form the older process has the higher session, so the nodes take its slice.
 
-**State.** The page of [LIB-206](bug-lib-206.md) has the first form's fix and test. The second form is open.
+**Fix.** Sessions are dated by the members' clocks, as the page of [LIB-206](bug-lib-206.md) describes with its cost.
+
+**Test.** `RestartTest#aSuccessorWithAWrongClockIsNotOvertaken`.

@@ -197,7 +197,7 @@ public final class ClientEngine {
         return result;
     }
 
-    /** Like {@link #topic}, but asks no quorum whether a recovery has lost it. Such a topic takes no message. */
+    /** Like {@link #topic}, but asks no quorum whether a recovery has lost it. The first message does. */
     public CompletableFuture<Void> prepareToPublish(String name) {
         var result = new CompletableFuture<TopicLayout>();
         topics.find(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);

@@ -24,9 +24,6 @@ final class PublisherIds implements Sequencer.Ids {
     /** A session is its start time in milliseconds times this, plus a random part, so that two are hardly ever equal. */
     private static final int SESSIONS_PER_MILLI = 1 << 16;
 
-    /** Clocks that differ by no more are taken to be right. */
-    private static final long AGREEMENT_MILLIS = 1_000;
-
     private final Scheduler scheduler;
     private final MemberClocks clocks;
     private final AppId app;
@@ -35,14 +32,17 @@ final class PublisherIds implements Sequencer.Ids {
     private final long lifeMillis;
 
     private final boolean isSessionFixed;
-    private final long firstSession;
-    private @Nullable PublisherId current;
-    private long firstAcknowledgedMillis = Long.MAX_VALUE;
-    private boolean hasReachedLastSession;
-    private boolean hasAgreedWithALeader;
 
-    /** The highest session that was logged before this process's first acknowledgement. */
-    private long lastPredecessor;
+    /** The given session, or the random part of a drawn one. */
+    private final long sessionPart;
+
+    private final Seniority seniority;
+
+    /** Whether processes of this ID rank by their starts. Those of a register take turns, and the last to begin writing has it. */
+    private final boolean ranksByStart;
+
+    private @Nullable PublisherId current;
+    private boolean hasReachedLastSession;
 
     /** A partition's certified time, and the ID that is used there until this client's clock has reached that time. */
     private record Ahead(long timeMillis, PublisherId id) {}
@@ -63,10 +63,9 @@ final class PublisherIds implements Sequencer.Ids {
         current = choice instanceof PublisherOptions.FixedId fixed ? fixed.of(app) : null;
         long givenSession = choice instanceof PublisherOptions.FixedId fixed ? fixed.session() : 0;
         isSessionFixed = givenSession != 0;
-        firstSession = isSessionFixed
-                ? givenSession
-                : Math.max(1, scheduler.wallMillis()) * SESSIONS_PER_MILLI
-                        + scheduler.random().nextInt(SESSIONS_PER_MILLI);
+        sessionPart = isSessionFixed ? givenSession : scheduler.random().nextInt(SESSIONS_PER_MILLI);
+        seniority = new Seniority(scheduler);
+        ranksByStart = current != null && !current.isAppWide() && !isSessionFixed;
     }
 
     /**
@@ -149,8 +148,15 @@ final class PublisherIds implements Sequencer.Ids {
     /**
      * P8: a slice under an ID that is not yet valid can be neither logged nor cancelled, and later messages must wait behind it (P2).
      * So nothing is signed under an ID of its own drawing until the members' clocks, or the partition's time, show it to be valid.
+     * Nor is anything signed under a chosen ID until they have dated the publisher's start.
      */
     boolean maySignUnder(PublisherId publisher, int partition) {
+        if (ranksByStart) {
+            if (!seniority.isDated()) {
+                clocks.recentTime().ifPresent(seniority::dateBy);
+            }
+            return seniority.isDated();
+        }
         return !areRenewed() || (isValidYet(publisher, partition) && !isExpiryUnconfirmed(publisher, partition));
     }
 
@@ -160,7 +166,7 @@ final class PublisherIds implements Sequencer.Ids {
     }
 
     void askClocksAbout(PublisherId publisher, int partition, Route route, Runnable whenDone) {
-        if (isExpiryUnconfirmed(publisher, partition)) {
+        if (ranksByStart || isExpiryUnconfirmed(publisher, partition)) {
             clocks.askAQuorum(route, whenDone);
         } else {
             clocks.ask(route, validFromMillis(publisher), whenDone);
@@ -178,7 +184,7 @@ final class PublisherIds implements Sequencer.Ids {
 
     @Override
     public long firstSession() {
-        return firstSession;
+        return isSessionFixed ? sessionPart : seniority.startMillis() * SESSIONS_PER_MILLI + sessionPart;
     }
 
     @Override
@@ -210,20 +216,11 @@ final class PublisherIds implements Sequencer.Ids {
 
     @Override
     public void onAcknowledged(long timeMillis) {
-        hasAgreedWithALeader |= Math.abs(scheduler.wallMillis() - timeMillis) <= AGREEMENT_MILLIS;
-        firstAcknowledgedMillis = Math.min(firstAcknowledgedMillis, timeMillis);
+        seniority.onAcknowledged(timeMillis);
     }
 
-    /** A predecessor with a fast clock, whose last slice was logged late, looks like a successor. So a close call takes clocks that agree. */
     @Override
     public boolean isOfASuccessor(long session, long timeMillis) {
-        if (timeMillis <= firstAcknowledgedMillis) {
-            lastPredecessor = Math.max(lastPredecessor, session);
-        }
-        long startMillis = session / SESSIONS_PER_MILLI;
-        long laterMillis = Math.min(startMillis, timeMillis) - firstAcknowledgedMillis;
-        boolean isClear = laterMillis > MARGIN_MILLIS && startMillis <= timeMillis + MARGIN_MILLIS;
-        boolean doClocksAgree = hasAgreedWithALeader && startMillis <= timeMillis + AGREEMENT_MILLIS;
-        return session > lastPredecessor && (isClear || (laterMillis > 0 && doClocksAgree));
+        return seniority.isBefore(session / SESSIONS_PER_MILLI, timeMillis);
     }
 }

@@ -273,11 +273,15 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private void onClocks() {
         release(sequencer -> sequencer.queuedCount() == 0 || maySign(sequencer));
         if (!awaitingClocks.isEmpty()) {
+            if (ids.areRenewed()) {
             results.blame("the members do not confirm that it is "
                     + Instant.ofEpochMilli(scheduler.wallMillis())
                     + ": check this machine's clock");
             // It may be their clocks that are behind, and a partition's time never falls.
             awaitingClocks.forEach(sequencer -> resolverOf(sequencer).askForTime());
+            } else {
+                results.blame("too few members answer");
+            }
             scheduler.alarm(() -> release(any -> true)).setIn(scheduler.jittered(SLOW_RETRY_MICROS));
         }
     }

@@ -1,5 +1,9 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+import java.util.Objects;
+import java.util.Optional;
+import org.tallystick.ledger.wire.SignedStanding;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.ArrayDeque;
@@ -29,6 +33,9 @@ public final class MemberClocks {
     /** The same by the last quorum that has answered. */
     private long confirmedOriginMillis = UNKNOWN;
 
+    private @Nullable QuorumTime lastTime;
+    private long lastTimeAtMicros;
+
     MemberClocks(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
@@ -48,31 +55,55 @@ public final class MemberClocks {
      * and then at most f of it lie. Its date replaces whatever fewer have said. Calls back at the end of a turn, even without one.
      */
     public void askAQuorum(Route route, Runnable whenDone) {
+        long askedAtMillis = monotonicMillis();
         route.standings.askForAQuorum(reports -> {
             if (!reports.isEmpty()) {
-                confirm(
-                        route,
-                        reports.stream().map(one -> originOf(one.dateMillis())).toList(),
-                        whenDone);
+                confirm(whenDone);
                 return;
             }
-            var origins = new AnswersByKey<Long>(route);
+            var readings = new AnswersByKey<QuorumTime.Reading>(route);
             QuorumQuery.run(
                     route,
                     ToNode.ClockQuery::new,
                     (member, answer) -> answer instanceof ToClient.ClockReading reading
-                            && origins.add(member, originOf(reading.dateMillis())),
+                            && readings.add(member, new QuorumTime.Reading(reading.dateMillis(), monotonicMillis())),
                     route.members.quorum(),
-                    answers -> confirm(route, origins.values(), whenDone));
+                    answers -> {
+                        if (take(route, readings.values(), askedAtMillis)) {
+                            confirm(whenDone);
+                        } else {
+                            scheduler.later(whenDone);
+                        }
+                    });
         });
     }
 
-    private void confirm(Route route, List<Long> origins, Runnable whenDone) {
-        if (origins.size() >= route.members.quorum()) {
-            confirmedOriginMillis =
-                    origins.stream().sorted(Comparator.reverseOrder()).toList().get(route.members.maxFaulty());
-            originMillis = confirmedOriginMillis;
+    /** Takes the dates of relayed standings, whoever has asked for those. */
+    void onReports(Route route, List<SignedStanding.Report> reports, long askedAtMicros) {
+        take(
+                route,
+                reports.stream().map(one -> new QuorumTime.Reading(one.dateMillis(), monotonicMillis())).toList(),
+                askedAtMicros / Scheduler.MILLIS);
+    }
+
+    private boolean take(Route route, List<QuorumTime.Reading> readings, long askedAtMillis) {
+        if (readings.size() < route.members.quorum()) {
+            return false;
         }
+        lastTime = QuorumTime.of(readings, askedAtMillis, route.members.maxFaulty());
+        lastTimeAtMicros = scheduler.now();
+        originMillis = Math.max(originMillis, originOf(lastTime.earliestMillis() + monotonicMillis()));
+        return true;
+    }
+
+    /** What a quorum has said within the last seconds, if any has. */
+    public Optional<QuorumTime> recentTime() {
+        return Optional.ofNullable(lastTime).filter(any -> scheduler.now() - lastTimeAtMicros <= TIMEOUT_MICROS);
+    }
+
+    private void confirm(Runnable whenDone) {
+        confirmedOriginMillis = originOf(Objects.requireNonNull(lastTime).earliestMillis() + monotonicMillis());
+        originMillis = confirmedOriginMillis;
         scheduler.later(whenDone);
     }
 

@@ -24,6 +24,7 @@ public final class RelayedStandings {
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Route route;
+    private final MemberClocks clocks;
     private final Supplier<Digest> nonces;
     private final Scheduler.DeferredTask begin;
     private final List<Consumer<@Nullable ProvenStandings>> waiting = new ArrayList<>(0);
@@ -34,10 +35,11 @@ public final class RelayedStandings {
 
     private long failedAtMicros;
 
-    RelayedStandings(Scheduler scheduler, TrustedRoster trusted, Route route, Supplier<Digest> nonces) {
+    RelayedStandings(Scheduler scheduler, TrustedRoster trusted, Route route, MemberClocks clocks, Supplier<Digest> nonces) {
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.route = route;
+        this.clocks = clocks;
         this.nonces = nonces;
         this.begin = scheduler.deferred(this::begin);
     }
@@ -54,7 +56,12 @@ public final class RelayedStandings {
 
     /** Like {@link #ask}, with the reports of a quorum, or none. */
     public void askForAQuorum(Consumer<List<SignedStanding.Report>> then) {
-        ask(shown -> then.accept(shown == null ? List.of() : shown.ofAQuorum()));
+        long askedAtMicros = scheduler.now();
+        ask(shown -> {
+            List<SignedStanding.Report> reports = shown == null ? List.of() : shown.ofAQuorum();
+            clocks.onReports(route, reports, askedAtMicros);
+            then.accept(reports);
+        });
     }
 
     /** Calls back with the last recovery that each of a quorum names, or with none if those do not settle which is the last. */

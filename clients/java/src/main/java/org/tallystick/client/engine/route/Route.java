@@ -86,7 +86,7 @@ public final class Route {
         this.delay = new HedgeDelay(scheduler);
         this.standbys = new Standbys(scheduler, this);
         this.rosterCheck = new RosterCheck(scheduler, this);
-        this.standings = new RelayedStandings(scheduler, trusted, this, routes::drawNonce);
+        this.standings = new RelayedStandings(scheduler, trusted, this, routes.clocks, routes::drawNonce);
         this.links = new Link[trusted.roster().members().size()];
         this.search = scheduler.alarm(this::search);
         this.announce = scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));

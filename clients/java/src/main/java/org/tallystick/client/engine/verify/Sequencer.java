@@ -66,6 +66,7 @@ public final class Sequencer<M extends OutgoingRecord> {
 
         boolean hasSurelyExpired(PublisherId publisher, int partition);
 
+        /** It may change until the first slice is cut. */
         long firstSession();
 
         /** Whether the application has chosen the session, which then must not overtake another. */
@@ -149,6 +150,11 @@ public final class Sequencer<M extends OutgoingRecord> {
     private long nextSequence;
     private long provenNextSequence;
     private long provenSession;
+
+    /** The certified time by which that session was in the log. */
+    private long provenSessionMillis;
+
+    private boolean hasCut;
 
     /** The last recovery before the batch that proved {@link #provenNextSequence}. */
     private long provenInRecovery;
@@ -350,6 +356,11 @@ public final class Sequencer<M extends OutgoingRecord> {
      * @param bodyBytes the most that its records should take. A larger record or run gets a slice of its own
      */
     public InFlightSlice<M> cut(int roomBytes, int bodyBytes) {
+        if (!hasCut) {
+            hasCut = true;
+            session = ids.firstSession();
+            hasSuccessor = provenSession > session && ids.isOfASuccessor(provenSession, provenSessionMillis);
+        }
         if (pipeline.isEmpty() && shouldRenew()) {
             publisher = ids.current(partition);
             hasLooseSlices = false;
@@ -566,7 +577,10 @@ public final class Sequencer<M extends OutgoingRecord> {
             sessionBeforeNext = loggedSession;
         }
         provenNextSequence = Math.max(provenNextSequence, loggedNextSequence);
-        provenSession = Math.max(provenSession, loggedSession);
+        if (loggedSession > provenSession) {
+            provenSession = loggedSession;
+            provenSessionMillis = timeMillis;
+        }
     }
 
     private void acknowledgeInOrder() {

@@ -54,10 +54,51 @@ class RestartTest {
 
     @Test
     void aProcessWhoseClockIsBehindStillTakesOver() {
-        exchange.await(second.publisher().send(text("from the later clock")));
+        exchange.await(before.send(text("from the later clock")));
 
-        assertThat(exchange.await(before.send(text("from the earlier clock"))).sequence())
+        assertThat(exchange.await(successorWithAClockOffBy(-60_000).send(text("from the earlier clock"))).sequence())
                 .isEqualTo(1);
+    }
+
+    private PublisherEngine successorWithAClockOffBy(long millis) {
+        second.clockErrorMillis = millis;
+        exchange.runFor(100);
+        return second.publisher();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-60_000, 60_000})
+    void aSuccessorWithAWrongClockIsNotOvertaken(long errorMillis) {
+        exchange.await(before.send(text("a").withPartition(1)));
+        PublisherEngine after = successorWithAClockOffBy(errorMillis);
+        exchange.await(after.send(text("b")));
+
+        assertThat(exchange.failureOf(before.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+        assertThat(exchange.await(after.send(text("c"))).sequence()).isEqualTo(1);
+    }
+
+    @Test
+    void aProcessWhoseClockIsBehindGoesOnFromMessagesThatAreTrimmed() {
+        exchange.await(before.send(text("a")));
+        exchange.trimEverything(FIRST_ID);
+
+        assertThat(exchange.await(successorWithAClockOffBy(-60_000).send(text("b"))).sequence()).isEqualTo(1);
+    }
+
+    /** Three members date the first start, and two of them then tell the next process the true time. */
+    @Test
+    void membersWhoseClocksAreAheadMakeNoDeadProcessASuccessor() {
+        exchange.nodes.subList(0, 3).forEach(node -> node.clockErrorMillis = 2_000);
+        exchange.orderingMillis = partition -> 3_000;
+        before.send(text("late"));
+        exchange.runFor(100);
+        first.engine.close();
+        exchange.nodes.subList(0, 2).forEach(node -> node.clockErrorMillis = 0);
+        exchange.orderingMillis = partition -> 0;
+        PublisherEngine after = second.publisher();
+        exchange.runFor(5_000);
+
+        assertThat(exchange.await(after.send(text("next"))).sequence()).isEqualTo(1);
     }
 
     @Test
@@ -76,7 +117,6 @@ class RestartTest {
     }
 
     @Test
-    @KnownBug("LIB-206")
     void anEarlierProcessThatHasYetToPublishDoesNotFenceItsSuccessor() {
         PublisherEngine after = second.publisher();
         exchange.await(after.send(text("a")));
