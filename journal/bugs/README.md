@@ -291,6 +291,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-hist-203](bug-hist-203.md) | HIST-203: a publisher in a healthy group stayed stuck until group 0 was back |
 | [bug-proof-201](bug-proof-201.md) | PROOF-201: after one member's restart, an exact stretch could not be exported |
 | [bug-kc-26](bug-kc-26.md) | KC-26: a restarted app whose clock was behind got an unknown outcome |
+| [bug-kc-8](bug-kc-8.md) | KC-8: one liar could have a new client send plain text under an encrypted topic's name |
+| [bug-ops-703](bug-ops-703.md) | OPS-703: without a quorum, the lists exited 0 over old decisions |
+| [bug-ops-704](bug-ops-704.md) | OPS-704: a conduct was called ok when nobody had answered |
 | [bug-kc-11](bug-kc-11.md) | KC-11: a restarted client believed retired keys again |
 | [bug-kc-13](bug-kc-13.md) | KC-13: a removed reader could open messages for eleven minutes |
 | [bug-kc-23](bug-kc-23.md) | KC-23: messages to encrypted topics failed after a recovery that lost nothing |

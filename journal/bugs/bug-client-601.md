@@ -8,8 +8,11 @@
 
 **Fix.** Once the chain holds the checkpoint, the jump is as well confirmed as the chain.
 
-**What remains.** The subscriber still stops if the change comes before it has reached the checkpoint, or if it had unconfirmed messages before the gap. Nothing that it holds then tells those from a forgery.
+If the keys change before that, the subscriber asks a quorum where the log starts, and reads on if it starts at the jump's end or later.
 
-**Tests.** `UnconfirmedReadsTest`. The seed passes on its own commit with this change.
+**Tests.** `UnconfirmedReadsTest`, and `ClientOneChangeBehindTest#aTrueGapThatWasTakenWithoutAQuorumOutlastsAChangeOfKeys`.
 
-**Cost.** None.
+**Cost.** That partition delivers nothing until a quorum has answered. If none does within the timeout of a request, it stops as before.
+
+**What nobody can tell.** It still stops if it took something else without a quorum before the gap. The hashes between that and the trim point are gone from every member, so thieves' forgeries would look the same (`#aTrueTrimPointDoesNotBearOutAForgeryBeforeIt`).
+The error says only that it cannot be checked.

@@ -10,4 +10,8 @@ A model that tested the core and had not written it found this, on four unchange
 
 **The cause, from reading.** `Sender.transmit` packs up to 1 MiB of slices into one frame, and `SendController` starts with its full window. While that frame is on its way the member cannot answer a ping, so `PublishHedge` sends all of it to further members over the same line. Each copy then takes over a minute, and a node closes a connection whose large frame is unfinished after `LARGE_FRAME_TIMEOUT_MICROS`, which is 60 s, however steadily it arrives. The window shrinks only at an acknowledgement, so every try is like the last. Smaller requests after a failure, and no whole hedges on a line that is known to be slow, would let it through.
 
-**State.** It is open, and no fix has been tried. `SlowUplinkTest` has its marked test.
+**Fix.** The transport lets a frame go on for as long as each minute brings 128 KiB of it.
+
+**Tests.** `SlowFrameTest`. `SlowUplinkTest` shows that the publisher gets through when nodes do not hang up. Its marked case had scripted nodes hang up after a minute, which no node does any more, and is gone.
+
+**Cost.** An app can hold its member's share of the memory for frames for longer, at 18 kbit/s for each frame. It could already do so by connecting again.

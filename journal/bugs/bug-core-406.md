@@ -6,10 +6,10 @@
 
 **Cause.** A further member was asked every 400 ms, so all sent the batch over the one line, and every copy outlasted the minute that a frame may take.
 
-**Fix.** No further member is asked while f + 1 answers are arriving.
+**Fix.** No further member is asked while f + 1 answers are arriving, and those get [ten minutes](bug-core-407.md).
 
 **What else was considered.** Waiting for a single one. A liar could then hold up every look-up by trickling.
 
 **Tests.** `SlowLookUpTest#aLongBatchIsFetchedFromNoMoreMembersThanMustIncludeAnHonestOne`.
 
-**Cost.** None. The line must still carry f + 1 copies in a minute.
+**Cost.** None.

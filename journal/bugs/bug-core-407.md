@@ -10,4 +10,8 @@ A model that tested the core and had not written it found this, on four unchange
 
 **The cause.** The transport ends a connection whose large frame is unfinished after `LARGE_FRAME_TIMEOUT_MICROS`, however steadily it arrives. `HedgeDelay.allowLongerMessages` stops at the same minute, and the next member sends the batch from its start. A batch may have 2 MiB, and other members' publishers decide that, so by calculation any reader below about 280 kbit/s can be stopped.
 
-**State.** It is open, and no fix has been tried. `SlowLineTest` has its marked test.
+**Fix.** The transport goes by a frame's pace, as in [CORE-405](bug-core-405.md), and the client's allowance for a message that keeps arriving grows to ten minutes.
+
+**Test.** `SlowLineTest#aMessageThatTakesOverAMinuteGetsThroughToo`.
+
+**Cost.** A liar that trickles an answer keeps its connection for ten minutes, and not one. The client still asks others meanwhile.

@@ -6,10 +6,11 @@
 
 **Cause.** A look-up takes the answer of one member of any group, with its count of partitions.
 
-**Fix.** With several groups, the first message that goes by its key waits for a member of one of the topic's own, as in [CORE-404](bug-core-404.md). The commands ask a quorum before they deny a partition.
+**Fix.** The first message that goes by its key waits for f + 1 members of one of the topic's own groups, as does one after a [lapse](bug-core-404.md). A client that reaches fewer reads the governance log to the end that a relayed quorum confirms.
+`topic` reads group 0's log to that end too, and the commands ask a quorum before they deny a partition.
 
-**Tests.** `GroupsTest#groupsThatMissedAGrowthDoNotMakeANewClientMisplaceKeys`.
+**What failed.** The first fix took one member's word. A lying home could then hide a growth until the client had its standbys.
 
-**Cost.** One round trip for each such topic.
+**Tests.** `GroupsTest#groupsThatMissedAGrowthDoNotMakeANewClientMisplaceKeys`, and `MissedGrowthTest#aHomeCannotHideAGrowthFromANewClient` and `#norShowItOldTerms`.
 
-**What remains.** `topic` still gives one member's word, as P5 needs, so its terms can be those of a lagging group. A lying home can hide a growth until the client has its standbys, which takes some seconds.
+**Cost.** Two round trips for each such topic, and f handshakes that would otherwise come some seconds later. Each call of `topic` takes a quorum's standings. Without a quorum it gives one member's word, as P5 needs.

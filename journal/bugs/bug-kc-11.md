@@ -8,8 +8,10 @@
 
 **Fix.** `RosterMemory` writes the proofs beside the profile before the client acts on them, as a node does in its folder, and checks them against the roster at the next start.
 
+Where it cannot write there, it uses the user's folder for state. A command that runs with `--authority` stores them beside that key.
+
 **What else was considered.** Rewriting `roster.json`. Nodes and offline verifiers may share that file, and it is often read-only.
 
 **Tests.** `RememberedRosterTest`.
 
-**Cost.** One synced write on the client's thread for each change. An app whose folder is read-only gets only a warning, and commands that run with `--authority` store nothing. After a lost change of the roster, the file must be deleted.
+**Cost.** One synced write on the client's thread for each change. An app with no lasting disk at all is a new client at each start, and gets a warning if it can write nowhere. After a lost change of the roster, the file must be deleted.

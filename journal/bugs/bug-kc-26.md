@@ -8,4 +8,6 @@
 
 **Fix.** Sessions are dated by the members' clocks, as in [LIB-206](bug-lib-206.md), which also has the cost.
 
-**Test.** `RestartTest#aProcessWhoseClockIsBehindGoesOnFromMessagesThatAreTrimmed`.
+**What failed.** That alone broke seed 2 of `GroupsTest`'s storms, where the members' clocks differ: two quorums can date two starts in the wrong order. So a publisher that hears dates over a second apart asks a quorum for its last slice before its first in each partition.
+
+**Test.** `RestartTest#aProcessWhoseClockIsBehindGoesOnFromMessagesThatAreTrimmed`, and the one after it.

@@ -25,4 +25,8 @@ It also goes back if the new log contradicts the checkpoint below the base, and 
 **What no position can show.** If the last message had expired when the position was taken, the trim point stands in, and a loss that reaches below the trim point gives `DIVERGED`. So does the loss of a checkpoint whose position
 the previous release saved, or that was taken while no member served the batch within the request's timeout.
 
+**Why the batch cannot be fetched afterwards.** Take two histories. In one, the recovery's base is the batch that the checkpoint followed. In the other it is a lock that a later view abandoned, with as many other messages, and every disk that held its rival is lost.
+The members hold the same in both, and the position has only a hash whose preimage is gone. To go on in the first is to skip messages in silence in the second.
+Refusing to hand out such a position would not help those that exist, and would make `span` fail whenever the last message lies in stores that are down.
+
 **Test.** `LostCheckpointTest`.

@@ -11,6 +11,8 @@ It was first seen with all nodes up, when no member held a topic's old messages:
 
 **Cause.** Commit 499476fad made `Subscriber.isHeldUp` true while no member serves a partition. Before, such a wait lasted 5 s at most. `SubscribeCommand.print` polls again without any limit for as long as it is true.
 
-**Suggested fix, untried.** Once it has been held up for `--timeout` beyond `--idle`, fail and name the partitions that nobody serves.
+**Fix.** `IdleWait` fails once the reader has been held up for `--timeout`. The first fix, with [LIB-504](bug-lib-504.md), allowed a fixed minute.
 
-**State.** It is fixed with [LIB-504](bug-lib-504.md), whose page has the fix and its tests.
+**Test.** `IdleWaitTest#oneThatLastsFailsAfterTheTimeout`.
+
+**Cost.** None.

@@ -16,6 +16,7 @@ But a node also steps down when its unsynced bytes pile up because no flush ends
 **An older sibling.** Without load, a node whose disk hangs does not step down. Both releases then show it as `current` and `yes` for over 70 s, although its own `/ready` says that a write has waited that long.
 With two such nodes of four, `tally status` says `HALTED`, but also "4 of 4 members can vote", and names neither.
 
-**Fix.** A node that has stepped down says that it votes only while its disk takes batches and no quorum misses it. `tally status` then shows `SLOWLY`, and never the `yes` that lets the next member stop. The older sibling is still open.
+**Fix.** A node that has stepped down says that it votes only while its disk takes batches and no quorum misses it. `tally status` then shows `SLOWLY`, and never the `yes` that lets the next member stop.
+Nor does any node count as voting once a sync has waited 5 s, and `tally status` names it. The nodes already reported that wait.
 
-**Test.** `LeaderHealthTest#butNotOfOneWhoseDiskStillTakesNothing`.
+**Test.** `LeaderHealthTest#butNotOfOneWhoseDiskStillTakesNothing` and `GroupHealthTest#aNodeWhoseSyncHangsDoesNotVoteThoughItIsCurrent`.

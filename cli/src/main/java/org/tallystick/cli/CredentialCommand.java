@@ -130,10 +130,9 @@ final class CredentialCommand {
                     "List the credentials issued beside this authority key, and all that your member has revoked.")
     void list(@Mixin GovernanceOptions governance) {
         var issued = new IssuedCredentials(governance.authorityFile());
-        governance
-                .read(catalog ->
-                        tableOf(issued, catalog, catalog.roster().memberName(governance.memberIn(catalog.roster()))))
-                .print();
+        governance.show(
+                catalog -> tableOf(issued, catalog, catalog.roster().memberName(governance.memberIn(catalog.roster()))),
+                Table::print);
     }
 
     private static Table tableOf(IssuedCredentials issued, Catalog catalog, String member) {

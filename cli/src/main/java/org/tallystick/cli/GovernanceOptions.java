@@ -1,11 +1,14 @@
 package org.tallystick.cli;
 
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.QueryResult;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.RosterFile;
+import org.tallystick.config.RosterMemory;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
@@ -87,15 +90,20 @@ final class GovernanceOptions {
         if (authorityFile == null) {
             return profile.connect();
         }
-        Roster roster = roster();
-        return profile.connect(ClientProfile.issue(roster, memberIn(roster), authority(), Courier.NAME));
+        return profile.connect(courierIn(roster()));
+    }
+
+    /** It remembers the changes of the roster beside the key. */
+    private ClientProfile courierIn(Roster roster) {
+        return ClientProfile.issue(roster, memberIn(roster), authority(), Courier.NAME)
+                .withMemory(RosterMemory.beside(authorityFile()));
     }
 
     /** As the member's courier, with all its secrets for encrypted topics. */
     TallyClient connect(KeyringOptions keyring) {
         SigningKey key = authority();
         Roster roster = roster();
-        ClientProfile courier = ClientProfile.issue(roster, memberIn(roster), key, Courier.NAME);
+        ClientProfile courier = courierIn(roster);
         return profile.connect(courier.withKeyring(
                 keyring.issue(key, roster, courier.credential().app())));
     }
@@ -108,9 +116,12 @@ final class GovernanceOptions {
                         .catalog());
     }
 
-    <T> T read(Function<Catalog, T> reader) {
+    /** Prints what the members show, and then fails unless a quorum has confirmed it. */
+    <T> void show(Function<Catalog, T> reader, Consumer<T> printer) {
         try (GovernanceSource source = open()) {
-            return source.read(reader);
+            QueryResult<T> result = source.query(reader);
+            printer.accept(result.value());
+            GovernanceSource.failIfInDoubt(result.possiblyStale());
         }
     }
 }

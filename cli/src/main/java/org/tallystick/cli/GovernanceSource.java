@@ -9,7 +9,11 @@ import org.tallystick.ledger.governance.Catalog;
 /** The verified governance log. */
 sealed interface GovernanceSource extends AutoCloseable {
     /** The function must not keep the catalog. */
-    <T> T read(Function<Catalog, T> reader);
+    <T> QueryResult<T> query(Function<Catalog, T> reader);
+
+    default <T> T read(Function<Catalog, T> reader) {
+        return valueOf(query(reader));
+    }
 
     Governance online();
 
@@ -18,8 +22,8 @@ sealed interface GovernanceSource extends AutoCloseable {
 
     record Online(TallyClient client) implements GovernanceSource {
         @Override
-        public <T> T read(Function<Catalog, T> reader) {
-            return valueOf(client.governance().read(reader).join());
+        public <T> QueryResult<T> query(Function<Catalog, T> reader) {
+            return client.governance().read(reader).join();
         }
 
         @Override
@@ -35,8 +39,8 @@ sealed interface GovernanceSource extends AutoCloseable {
 
     record Copy(Catalog catalog) implements GovernanceSource {
         @Override
-        public <T> T read(Function<Catalog, T> reader) {
-            return reader.apply(catalog);
+        public <T> QueryResult<T> query(Function<Catalog, T> reader) {
+            return new QueryResult<>(reader.apply(catalog), false);
         }
 
         @Override
@@ -50,6 +54,15 @@ sealed interface GovernanceSource extends AutoCloseable {
         public void close() {}
     }
 
+    /** For a command that has shown the decisions. A script sees only its exit code. */
+    static void failIfInDoubt(boolean isPossiblyStale) {
+        if (isPossiblyStale) {
+            throw new CommandException(
+                    "Too few members answered to be sure that there are no newer decisions. Check `tally status`, then try again.");
+        }
+    }
+
+    /** For a command whose next step the nodes will judge by their own log. */
     static <T> T valueOf(QueryResult<T> result) {
         if (result.possiblyStale()) {
             System.err.println("Too few members answered to be sure that there are no newer decisions.");

@@ -9,11 +9,16 @@ import java.util.function.LongSupplier;
 /**
  * Tells an idle topic from a reader that is held up.
  *
+ * @param longestHoldUp after so long a hold-up it fails
  * @param poll waits so long for messages
  * @param isHeldUp whether the last poll's silence may mean something other than that no message has come
  */
-record IdleWait<M>(String topic, Function<Duration, List<M>> poll, BooleanSupplier isHeldUp, LongSupplier nanoClock) {
-    private static final Duration LONGEST_HOLD_UP = Duration.ofMinutes(1);
+record IdleWait<M>(
+        String topic,
+        Duration longestHoldUp,
+        Function<Duration, List<M>> poll,
+        BooleanSupplier isHeldUp,
+        LongSupplier nanoClock) {
     private static final Duration LOOKING_GAP = Duration.ofMillis(200);
 
     /** Empty only if nothing has come for so long, and the members have nothing more. */
@@ -36,7 +41,7 @@ record IdleWait<M>(String topic, Function<Duration, List<M>> poll, BooleanSuppli
 
     private List<M> outlastHoldUp() {
         long startNanos = nanoClock.getAsLong();
-        while (nanoClock.getAsLong() - startNanos < LONGEST_HOLD_UP.toNanos()) {
+        while (nanoClock.getAsLong() - startNanos < longestHoldUp.toNanos()) {
             List<M> messages = poll.apply(LOOKING_GAP);
             if (!messages.isEmpty() || !isHeldUp.getAsBoolean()) {
                 return messages;

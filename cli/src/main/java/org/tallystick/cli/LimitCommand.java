@@ -21,7 +21,7 @@ import picocli.CommandLine.TypeConversionException;
 final class LimitCommand {
     @Command(description = "List each member's limits, and the rates that it has set for its apps.")
     void list(@Mixin GovernanceOptions governance) {
-        governance.read(LimitCommand::tableOf).print();
+        governance.show(LimitCommand::tableOf, Table::print);
     }
 
     private static Table tableOf(Catalog catalog) {

@@ -62,6 +62,8 @@ final class MaintenanceText {
                     "holds batches that a recovery gave up, in %,d of its partitions, and will never vote there. Its operator"
                             + " stops it, keeps its data folder as the only copy of those, and starts it with an empty one.",
                     lost));
+        } else if (GroupHealth.isDiskHung(status)) {
+            remarks.add("cannot vote, because a write is waiting for its disk. Check the disk.");
         } else if (status.hasSteppedDown()) {
             remarks.add(
                     "has stepped down, as its disk, CPU or line does not keep up. It votes, but leads nothing and takes no clients.");

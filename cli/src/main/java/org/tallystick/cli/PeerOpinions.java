@@ -9,11 +9,12 @@ import org.tallystick.ledger.wire.NodeStatus;
 /**
  * What the other nodes of its group say about one node. Any f of them may lie, so a charge counts only when more make it.
  *
+ * @param witnesses how many of them have answered
  * @param accusers members that have had a forged or malformed message from it, or seen it propose rival batches
  * @param shunners members that let it lead nothing at present
  * @param hearers members that hear it
  */
-record PeerOpinions(int maxFaulty, List<String> accusers, List<String> shunners, List<String> hearers) {
+record PeerOpinions(int maxFaulty, int witnesses, List<String> accusers, List<String> shunners, List<String> hearers) {
     static PeerOpinions about(MemberStatus node, List<MemberStatus> all, int maxFaulty) {
         int member = node.member();
         List<MemberStatus> others = all.stream()
@@ -21,6 +22,7 @@ record PeerOpinions(int maxFaulty, List<String> accusers, List<String> shunners,
                 .toList();
         return new PeerOpinions(
                 maxFaulty,
+                those(others, _ -> true).size(),
                 those(
                         others,
                         counting("peers.messages-rejected." + member)
@@ -45,6 +47,9 @@ record PeerOpinions(int maxFaulty, List<String> accusers, List<String> shunners,
         }
         if (!accusers.isEmpty()) {
             return "accused";
+        }
+        if (witnesses <= maxFaulty) {
+            return "?";
         }
         return shunners.size() > maxFaulty ? "shunned" : "ok";
     }

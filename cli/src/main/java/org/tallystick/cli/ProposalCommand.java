@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Catalog;
@@ -36,7 +37,7 @@ final class ProposalCommand {
             @Option(names = "--open", description = "Only those that await votes, or `roster enact`.")
                     boolean isOnlyOpen,
             @Mixin GovernanceOptions governance) {
-        governance.read(catalog -> tableOf(catalog, isOnlyOpen)).print();
+        governance.show(catalog -> tableOf(catalog, isOnlyOpen), Table::print);
     }
 
     private static Table tableOf(Catalog catalog, boolean isOnlyOpen) {
@@ -71,9 +72,8 @@ final class ProposalCommand {
 
     @Command(description = "Show what a proposal changes, and who has voted.")
     void show(@Parameters(paramLabel = "NUMBER") int number, @Mixin GovernanceOptions governance) {
-        String text =
-                governance.read(catalog -> ProposalText.describe(ProposalText.numbered(number, catalog), catalog));
-        System.out.print(text);
+        governance.<String>show(
+                catalog -> ProposalText.describe(ProposalText.numbered(number, catalog), catalog), System.out::print);
     }
 
     @Command(
@@ -131,13 +131,15 @@ final class ProposalCommand {
             }
         } else {
             try (TallyClient client = governance.connect()) {
-                List<CertifiedRange> history =
-                        GovernanceSource.valueOf(client.governance().history().join());
-                GovernanceAudit audit = GovernanceAudit.of(client.roster(), history);
-                if (out != null) {
-                    GovernanceLogFile.write(out, client.roster(), history);
+                QueryResult<List<CertifiedRange>> history =
+                        client.governance().history().join();
+                GovernanceAudit audit = GovernanceAudit.of(client.roster(), history.value());
+                // A copy would keep no trace of the doubt.
+                if (out != null && !history.possiblyStale()) {
+                    GovernanceLogFile.write(out, client.roster(), history.value());
                 }
                 print(audit);
+                GovernanceSource.failIfInDoubt(history.possiblyStale());
             }
         }
     }

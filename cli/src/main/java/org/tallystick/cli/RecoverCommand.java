@@ -107,8 +107,10 @@ final class RecoverCommand {
 
     @Command(description = "Show the recoveries in the governance log, who was missing from each, and what was lost.")
     void list(@Mixin GovernanceOptions governance) {
-        List<String> lines = governance.read(RecoverCommand::describeAll);
-        System.out.println(lines.isEmpty() ? "The governance log holds no recovery." : String.join("\n", lines));
+        governance.show(
+                RecoverCommand::describeAll,
+                lines -> System.out.println(
+                        lines.isEmpty() ? "The governance log holds no recovery." : String.join("\n", lines)));
     }
 
     private static List<String> describeAll(Catalog catalog) {

@@ -115,8 +115,7 @@ final class StatusTables {
         for (MemberStatus node : nodes) {
             Address address = roster.group(node.group()).node(node.member()).clientAddress();
             NodeStatus status = node.status();
-            boolean hasWitnesses = exchange.nodes.stream().anyMatch(other -> other.member() != node.member());
-            String conduct = hasWitnesses ? exchange.opinionsOf(node).conduct() : "?";
+            String conduct = exchange.opinionsOf(node).conduct();
             if (status == null) {
                 table.add(node.memberName(), node.group(), address, "no answer", conduct);
                 continue;

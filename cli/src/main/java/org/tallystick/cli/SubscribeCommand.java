@@ -222,7 +222,8 @@ final class SubscribeCommand implements Callable<Integer> {
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Terminal.showsOutput();
         long printed = 0;
-        var idleWait = new IdleWait<Message>(topicName, wait -> poll(feed, wait), feed::wasHeldUp, System::nanoTime);
+        var idleWait = new IdleWait<Message>(
+                topicName, profile.timeout(), wait -> poll(feed, wait), feed::wasHeldUp, System::nanoTime);
         while (printed < max) {
             List<Message> messages = idle == null ? poll(feed, Duration.ofMinutes(1)) : idleWait.next(idle);
             if (messages.isEmpty() && idle != null) {

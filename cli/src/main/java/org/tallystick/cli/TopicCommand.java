@@ -194,9 +194,7 @@ final class TopicCommand {
                         topic.isEncrypted() ? "yes" : "no");
             }
             table.print();
-            if (list.possiblyStale()) {
-                System.err.println("Too few members answered to be sure that there are no newer topics.");
-            }
+            GovernanceSource.failIfInDoubt(list.possiblyStale());
         }
     }
 }

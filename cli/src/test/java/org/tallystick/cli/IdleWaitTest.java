@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class IdleWaitTest {
     private static final Duration IDLE = Duration.ofSeconds(30);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private Duration now = Duration.ZERO;
 
@@ -26,9 +27,9 @@ class IdleWaitTest {
     }
 
     @Test
-    void oneThatLastsFailsAfterAMinute() {
+    void oneThatLastsFailsAfterTheTimeout() {
         assertThatThrownBy(() -> next(List::of, () -> true)).hasMessageContaining("may not be complete");
-        assertThat(now).isEqualTo(IDLE.plusMinutes(1));
+        assertThat(now).isEqualTo(IDLE.plus(TIMEOUT));
     }
 
     @Test
@@ -41,6 +42,7 @@ class IdleWaitTest {
     private List<String> next(Supplier<List<String>> messages, BooleanSupplier isHeldUp) {
         return new IdleWait<>(
                         "releases",
+                        TIMEOUT,
                         wait -> {
                             now = now.plus(wait);
                             return messages.get();

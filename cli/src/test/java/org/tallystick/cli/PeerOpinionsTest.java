@@ -21,6 +21,15 @@ class PeerOpinionsTest {
     }
 
     @Test
+    void norCanSoFewCallItsConductGood() {
+        assertThat(about(new MemberStatus(0, 1, "m1", null), says(1, 1, "x")).conduct())
+                .isEqualTo("?");
+        assertThat(about(says(0, 1, "x"), says(0, 2, "x")).conduct()).isEqualTo("?");
+        assertThat(about(says(0, 1, "x"), says(0, 2, "x"), says(0, 3, "x")).conduct())
+                .isEqualTo("ok");
+    }
+
+    @Test
     void threeWitnessesCan() {
         assertThat(about(says(0, 1, REJECTED), says(0, 2, REJECTED), says(0, 3, "peers.equivocations.0"))
                         .conduct())

@@ -76,6 +76,10 @@ public record ClientProfile(
         return new ClientProfile(other, keys, credential, home, keyring, rosterMemory);
     }
 
+    public ClientProfile withMemory(RosterMemory other) {
+        return new ClientProfile(roster, keys, credential, home, keyring, other);
+    }
+
     public ClientProfile withKeyring(TopicKeyring other) {
         return new ClientProfile(roster, keys, credential, home, other, rosterMemory);
     }

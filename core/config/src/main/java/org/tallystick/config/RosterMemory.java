@@ -1,66 +1,93 @@
 package org.tallystick.config;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.UUID;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
 
 /**
- * The changes of the roster that an app has seen proven, in a file beside its profile. Without them, a restart would take it back to keys
- * that it knew to be retired (P3). The file is checked against the profile's roster, so it need not be trusted. Thread-safe.
+ * The changes of the roster that an app has seen proven. Without them, a restart would take it back to keys that it knew to be retired (P3).
+ * They lie beside its profile or, since profiles are often mounted read-only, in the user's folder for state. Each file is checked
+ * against the profile's roster, so it need not be trusted. Thread-safe.
  */
 public final class RosterMemory {
     /** For a profile that was not read from a file. */
-    public static final RosterMemory NONE = new RosterMemory(null);
+    public static final RosterMemory NONE = new RosterMemory(List.of());
 
     private static final System.Logger LOG = System.getLogger(RosterMemory.class.getName());
 
-    private final @Nullable Path file;
+    /** All are read, and the first that can be is written. */
+    private final List<Path> files;
 
     /** The latest that it has read or tried to write, since any number of clients may share it. */
     private int epoch;
 
-    private RosterMemory(@Nullable Path file) {
-        this.file = file;
+    private RosterMemory(List<Path> files) {
+        this.files = files;
     }
 
-    static RosterMemory beside(Path profile) {
-        return new RosterMemory(profile.toAbsolutePath().resolveSibling(profile.getFileName() + ".roster"));
+    /** @param secret the profile or key with which the client connects */
+    public static RosterMemory beside(Path secret) {
+        String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+        return beside(
+                secret,
+                stateHome.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(stateHome));
+    }
+
+    /** @param stateHome where it stores them if it cannot beside the secret */
+    public static RosterMemory beside(Path secret, Path stateHome) {
+        Path near = secret.toAbsolutePath().normalize().resolveSibling(secret.getFileName() + ".roster");
+        String name = UUID.nameUUIDFromBytes(near.toString().getBytes(StandardCharsets.UTF_8)) + ".roster";
+        // A user without a home has "?" for one.
+        return new RosterMemory(
+                stateHome.isAbsolute()
+                        ? List.of(near, stateHome.resolve("tallystick").resolve(name))
+                        : List.of(near));
     }
 
     /** The roster with the stored changes. A file that is damaged, or does not continue it, is reported and left out. */
     public synchronized Roster extend(Roster roster) {
-        if (file == null || Files.notExists(file)) {
-            return roster;
+        Roster latest = roster;
+        for (Path file : files.stream().filter(Files::isRegularFile).toList()) {
+            try {
+                Roster stored = RosterFile.read(file);
+                latest = EpochProof.extend(latest, EpochProof.chainOf(stored));
+                epoch = Math.max(epoch, stored.epoch());
+            } catch (ConfigException | InvalidProofException e) {
+                LOG.log(
+                        System.Logger.Level.WARNING,
+                        file + " is not used, so this app starts from epoch " + latest.epoch() + " of the roster: "
+                                + e.getMessage());
+            }
         }
-        try {
-            Roster latest = EpochProof.extend(roster, EpochProof.chainOf(RosterFile.read(file)));
-            epoch = Math.max(epoch, latest.epoch());
-            return latest;
-        } catch (ConfigException | InvalidProofException e) {
-            LOG.log(
-                    System.Logger.Level.WARNING,
-                    file + " is not used, so this app starts from epoch " + roster.epoch() + " of the roster: "
-                            + e.getMessage());
-            return roster;
-        }
+        return latest;
     }
 
     /** It leaves alone a later epoch that another process has stored. A failure is reported, and stops nothing. */
     public synchronized void store(Roster proven) {
-        if (file == null || proven.epoch() <= epoch || extend(proven).epoch() > proven.epoch()) {
+        if (files.isEmpty() || proven.epoch() <= epoch || extend(proven).epoch() > proven.epoch()) {
             return;
         }
         epoch = proven.epoch();
-        try {
-            RosterFile.write(file, proven);
-        } catch (ConfigException e) {
-            LOG.log(
-                    System.Logger.Level.WARNING,
-                    "The roster has changed, and this app will have forgotten that after a restart. Run `tally roster update` on its roster. "
-                            + e.getMessage());
+        var failures = new StringJoiner(" ");
+        for (Path file : files) {
+            try {
+                Files.createDirectories(file.getParent());
+                RosterFile.write(file, proven);
+                return;
+            } catch (ConfigException | IOException e) {
+                failures.add(e.getMessage());
+            }
         }
+        LOG.log(
+                System.Logger.Level.WARNING,
+                "The roster has changed, and this app will have forgotten that after a restart. Set XDG_STATE_HOME to a folder that"
+                        + " it can write, or run `tally roster update` on its roster. " + failures);
     }
 }

@@ -167,7 +167,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
                 decoder.decode(plain, this);
                 // A sender may not sit on the shared budget by never finishing a frame.
                 if (deadline == null && decoder.drawsOnBudget()) {
-                    failAfter(LARGE_FRAME_TIMEOUT_MICROS, "a frame was left unfinished");
+                    watchLargeFrame();
                 }
             }
         } catch (MalformedException e) {
@@ -178,6 +178,17 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             failOn(e);
         }
         return true;
+    }
+
+    private void watchLargeFrame() {
+        Runnable look = () -> {
+            if (decoder.hasKeptPace()) {
+                watchLargeFrame();
+            } else {
+                connection.fail(new TransportException(Reason.TIMED_OUT, "a frame was left unfinished"));
+            }
+        };
+        deadline = connection.loop().schedule(look, LARGE_FRAME_TIMEOUT_MICROS);
     }
 
     private boolean mayDeliver() {

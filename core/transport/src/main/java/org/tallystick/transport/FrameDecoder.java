@@ -17,6 +17,9 @@ final class FrameDecoder {
     /** Less than this is no sign that a frame is on its way, since a sender could keep that up at no cost. */
     private static final int PROGRESS_BYTES = 8 * Limits.KIB;
 
+    /** What a large frame must grow by between two looks at it. */
+    private static final int PACE_BYTES = 128 * Limits.KIB;
+
     private static final byte[] NOTHING = {};
 
     interface Sink {
@@ -44,6 +47,7 @@ final class FrameDecoder {
     private byte[] reused = NOTHING;
     private int filled;
     private int reported;
+    private int filledAtLastLook;
 
     FrameDecoder(AtomicLong budgetBytes) {
         this.budgetBytes = budgetBytes;
@@ -84,6 +88,13 @@ final class FrameDecoder {
         return hasGrown;
     }
 
+    /** Whether the unfinished frame has grown enough since the last call to be worth its memory. */
+    boolean hasKeptPace() {
+        int grownBy = filled - filledAtLastLook;
+        filledAtLastLook = filled;
+        return grownBy >= PACE_BYTES;
+    }
+
     boolean drawsOnBudget() {
         return partial.length > FREE_BYTES;
     }
@@ -100,6 +111,7 @@ final class FrameDecoder {
         length = 0;
         filled = 0;
         reported = 0;
+        filledAtLastLook = 0;
     }
 
     private boolean readLength(ByteBuffer in, Sink sink) throws TransportException {

@@ -173,6 +173,8 @@ class SlowViewsTest extends SevenMemberStory {
     @Test
     void afterAPowerCutNoLeaderIsReplacedThoughViewsWithLocksTakeFiveSecondsToStart() {
         Topic wide = topicOf("wide", 35);
+        // The desk's first message waits for a quorum's answers, which must not come out of the time for locking.
+        exchange.runUntil(desk.publish(wide, 0, "first", 10)::isAcknowledged);
         Runnable mend = loseVotes(Phase.COMMIT, exchange.machines());
         IntStream.range(0, 35).forEach(i -> desk.publish(wide, i, "locked " + i, 10));
         exchange.runFor(SECOND / 10);

@@ -62,7 +62,8 @@ public final class LeaderFitness {
     }
 
     private boolean seemsFit(Peer peer) {
-        return !isMissedByAQuorum(peer) && mayBeVoting(peer.member);
+        boolean mayBeAMomentBehind = hasJustCaughtUp() && peer.heardAt < timeout.caughtUpSince();
+        return (!isMissedByAQuorum(peer) || mayBeAMomentBehind) && mayBeVoting(peer.member);
     }
 
     private boolean isMissedByAQuorum(Peer peer) {

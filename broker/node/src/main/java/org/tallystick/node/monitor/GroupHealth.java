@@ -21,6 +21,9 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     /** A group counts as halted once a slice has waited so long. That outlasts f lying leaders in a row. */
     public static final long HALTED_MILLIS = 10_000;
 
+    /** Half of that, so that the nodes which halt a group are named by the time that it counts as halted. */
+    private static final long HUNG_SYNC_MICROS = HALTED_MILLIS * 1_000 / 2;
+
     static final String IF_DISKS_ARE_LOST =
             "If members have lost or restored their disks and do not rejoin, it takes `tally recover`: see docs/guides/recovery.md.";
 
@@ -83,6 +86,9 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                     "Members that say that they have reported for a recovery, and wait for `tally recover enact`: "
                             + nodesWith("recovery.awaited") + ". See docs/guides/recovery.md.");
         }
+        if (answers.size() <= group.maxFaulty()) {
+            return Optional.of("Too few nodes answer to tell what is wrong. See to the other nodes.");
+        }
         long forgetful = answers.stream()
                 .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() > 0)
                 .count();
@@ -127,7 +133,13 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     public static boolean votes(NodeStatus node) {
         return (node.standing() == Standing.CURRENT || node.hasSteppedDown())
                 && node.abstaining() == 0
+                && !isDiskHung(node)
                 && node.counters().getOrDefault("partitions.on-lost-branch", 0L) == 0;
+    }
+
+    /** A vote leaves only after its sync. */
+    public static boolean isDiskHung(NodeStatus node) {
+        return node.counters().getOrDefault("disk.flush-waiting-micros", 0L) >= HUNG_SYNC_MICROS;
     }
 
     public static boolean isDiskFull(NodeStatus node) {

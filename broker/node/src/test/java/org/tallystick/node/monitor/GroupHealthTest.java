@@ -67,6 +67,14 @@ class GroupHealthTest {
     }
 
     @Test
+    void aNodeWhoseSyncHangsDoesNotVoteThoughItIsCurrent() {
+        NodeStatus hung = node(0, 7, 0, Map.of("disk.flush-waiting-micros", 6_000_000L));
+
+        assertThat(GroupHealth.votes(hung)).isFalse();
+        assertThat(withSome(3, hung).describe()).startsWith("HALTED. 4 of 7");
+    }
+
+    @Test
     void aShareOfNothingIsFullAndAnUnknownOneIsNot() {
         assertThat(withSome(3, node(0, 7, 0, Map.of("shares.disk.limit-bytes.2", 0L)))
                         .membersWithFullShares())

@@ -197,10 +197,14 @@ public final class ClientEngine {
         return result;
     }
 
-    /** Like {@link #topic}, but asks no quorum whether a recovery has lost it. The first message does. */
+    /** Finds the topic, and asks what its first message would otherwise wait for. */
     public CompletableFuture<Void> prepareToPublish(String name) {
         var result = new CompletableFuture<TopicLayout>();
-        topics.find(name, routes.requestDeadline(), topic -> onFound(topic, result), result::completeExceptionally);
+        topics.find(
+                name,
+                routes.requestDeadline(),
+                topic -> topics.publishing.prepare(topic, () -> onFound(topic, result)),
+                result::completeExceptionally);
         return result.thenRun(() -> {});
     }
 

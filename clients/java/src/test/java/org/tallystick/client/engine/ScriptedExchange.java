@@ -141,6 +141,11 @@ public final class ScriptedExchange {
             return engine.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
         }
 
+        /** Its first message would otherwise wait for a quorum. */
+        public void confirmsTheTopic() {
+            await(engine.prepareToPublish(TOPIC));
+        }
+
         public SubscriberEngine subscriber() {
             return engine.newSubscriber(this);
         }

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterMemory;
+import org.tallystick.ledger.roster.Roster;
 
 /** The app keeps the founding roster, and nobody runs {@code roster update} on that. */
 @Timeout(600)
@@ -24,10 +26,23 @@ class RememberedRosterTest {
             assertThat(ClientProfile.read(profile).roster().epoch()).isZero();
 
             assertThat(epochAtTheStart(profile)).isOne();
+            assertThatAReadOnlyFolderCostsNoMemory(profile, folder.resolve("state"));
 
             Files.writeString(Path.of(profile + ".roster"), "damaged");
             assertThat(epochAtTheStart(profile)).isZero();
         }
+    }
+
+    /** Nobody can write below a file, whatever rights the test runs with. */
+    private static void assertThatAReadOnlyFolderCostsNoMemory(Path profile, Path stateHome) {
+        Roster founding = ClientProfile.read(profile).roster();
+        Path unwritable = profile.resolve("app.profile");
+
+        RosterMemory.beside(unwritable, stateHome)
+                .store(RosterMemory.beside(profile).extend(founding));
+
+        assertThat(RosterMemory.beside(unwritable, stateHome).extend(founding).epoch())
+                .isOne();
     }
 
     private static int epochAtTheStart(Path profile) {

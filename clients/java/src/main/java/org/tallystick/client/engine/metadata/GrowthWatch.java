@@ -87,7 +87,7 @@ public final class GrowthWatch {
     private final Map<Link, Informant> informants = new LinkedHashMap<>(0);
     private final List<Consumer<TopicLayout>> listeners = new ArrayList<>(0);
 
-    /** When a member last showed each topic's partitions, apart from any notice. */
+    /** When an honest member last showed each topic's partitions, apart from any notice. */
     private final Map<String, Long> shownAtMicros = new HashMap<>(2);
 
     /** A topic has an entry while the governance log is being read for it. */
@@ -123,10 +123,6 @@ public final class GrowthWatch {
 
     /** @param isGrowth false if it is not what an earlier layout has grown into. Its one source may then have left a placement out */
     void onLayout(TopicLayout topic, boolean isGrowth) {
-        // With several groups, it may come from one that lags behind the topic's own.
-        if (trusted.roster().groups().size() == 1) {
-            shownAtMicros.putIfAbsent(topic.name(), scheduler.now());
-        }
         for (Informant informant : informants.values()) {
             if (!isGrowth && informant.names(topic.name())) {
                 informant.owe(topic.name());
@@ -147,7 +143,7 @@ public final class GrowthWatch {
         return contact.hasLastedSince(shownAtMicros.getOrDefault(topic.name(), KeyWatch.LONG_AGO));
     }
 
-    /** Calls back once a member of any of the topic's groups has shown what it has grown by. It outlasts any outage. */
+    /** Calls back once members of any of the topic's groups have shown what it has grown by. It outlasts any outage. */
     void catchUp(TopicLayout topic, Runnable then, Consumer<ClientException> failed) {
         String name = topic.name();
         var queries = new ArrayList<MemberInUseQuery>();
@@ -162,10 +158,11 @@ public final class GrowthWatch {
                     topics.routeTo(group),
                     questionAbout(name),
                     (from, answer) -> {
+                        Runnable goOn = () -> scheduler.later(() -> askWitnesses(topics.routeTo(group), name, onShown));
                         if (answer instanceof ToClient.Placed shown) {
-                            take(from, name, shown, onShown);
+                            take(from, name, shown, goOn);
                         } else {
-                            onShown.run();
+                            goOn.run();
                         }
                         queries.forEach(MemberInUseQuery::end);
                     },
@@ -173,6 +170,56 @@ public final class GrowthWatch {
                         queries.forEach(MemberInUseQuery::end);
                         scheduler.later(() -> failed.accept(error));
                     }));
+        }
+    }
+
+    /** The member in use may hide a growth, so f + 1 must answer. For an app that reaches only its home, a relayed quorum confirms the governance log. */
+    private void askWitnesses(Route route, String topic, Runnable then) {
+        var done = new CompletableFuture<Void>();
+        var answers = new Answers(route, topic);
+        Scheduler.Alarm askMore = scheduler.alarm(() -> {
+            QuorumQuery.run(route, questionAbout(topic), answers, route.members.maxFaulty() + 1, count -> {
+                if (count > route.members.maxFaulty()) {
+                    answers.whenTaken(() -> done.complete(null));
+                }
+            });
+            readToTheEnd(topic, () -> done.complete(null));
+        });
+        askMore.setIn(route.delay.patienceMicros());
+        QuorumQuery.runWithAFew(route, questionAbout(topic), answers, count -> {
+            if (count > route.members.maxFaulty()) {
+                askMore.cancel();
+                answers.whenTaken(() -> done.complete(null));
+            } else if (askMore.isSet()) {
+                askMore.setIn(0);
+            }
+        });
+        done.thenRun(then);
+    }
+
+    /** Takes what several members show of one topic. */
+    private final class Answers implements QuorumQuery.AnswerCheck {
+        private final Route route;
+        private final String topic;
+        private final List<CompletableFuture<Void>> taken = new ArrayList<>();
+
+        Answers(Route route, String topic) {
+            this.route = route;
+            this.topic = topic;
+        }
+
+        @Override
+        public boolean accept(int member, ToClient answer) throws InvalidProofException {
+            if (answer instanceof ToClient.Placed shown) {
+                var done = new CompletableFuture<Void>();
+                take(route.linkTo(member), topic, shown, () -> done.complete(null));
+                taken.add(done);
+            }
+            return answer instanceof ToClient.Placed;
+        }
+
+        void whenTaken(Runnable then) {
+            CompletableFuture.allOf(taken.toArray(CompletableFuture<?>[]::new)).thenRun(() -> scheduler.later(then));
         }
     }
 
@@ -234,9 +281,13 @@ public final class GrowthWatch {
                         && topics.grow(shown.proofs()))) {
             whenDone.run();
         } else {
-            // No index is that high, so the wait ends when the log has no more.
-            awaitPartition(topic, Integer.MAX_VALUE, grown -> {}, error -> whenDone.run());
+            readToTheEnd(topic, whenDone);
         }
+    }
+
+    /** No index is that high, so the wait ends when the log has no more. */
+    private void readToTheEnd(String topic, Runnable whenDone) {
+        awaitPartition(topic, Integer.MAX_VALUE, grown -> {}, error -> whenDone.run());
     }
 
     /**
@@ -249,21 +300,13 @@ public final class GrowthWatch {
             return;
         }
         Route route = topics.routeTo(topic.groupOf(0));
-        var taken = new ArrayList<CompletableFuture<Void>>();
+        var answers = new Answers(route, topic.name());
         QuorumQuery.run(
                 route,
                 questionAbout(topic.name()),
-                (member, answer) -> {
-                    if (answer instanceof ToClient.Placed shown) {
-                        var done = new CompletableFuture<Void>();
-                        take(route.linkTo(member), topic.name(), shown, () -> done.complete(null));
-                        taken.add(done);
-                    }
-                    return answer instanceof ToClient.Placed;
-                },
+                answers,
                 route.members.quorum(),
-                answers -> CompletableFuture.allOf(taken.toArray(CompletableFuture<?>[]::new))
-                        .thenRun(() -> scheduler.later(() -> then.accept(topics.grown(topic)))));
+                count -> answers.whenTaken(() -> then.accept(topics.grown(topic))));
     }
 
     /**

@@ -51,6 +51,11 @@ final class LostDecisionsCheck {
         }
     }
 
+    /** The next caller waits for the members again, however lately they have failed to answer. */
+    void forgetOutage() {
+        failedAtMicros = KeyWatch.LONG_AGO;
+    }
+
     /** The last recovery that was proven when the members last answered, or 0. */
     int recovery() {
         return known.number();

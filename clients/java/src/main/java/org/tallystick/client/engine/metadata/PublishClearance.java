@@ -1,28 +1,41 @@
 package org.tallystick.client.engine.metadata;
 
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.governance.TopicLayout;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** What a client must know of a topic before it gives a message a partition there, and seals it or leaves it plain. */
 public final class PublishClearance {
 
     private final TopicDirectory topics;
 
-    PublishClearance(TopicDirectory topics) {
+    /** The first partitions of the plain topics that are known not to have been lost when they were first used. */
+    private final Set<Integer> knownToBePlain = new HashSet<>(2);
 
+    PublishClearance(TopicDirectory topics) {
         this.topics = topics;
     }
 
     /** @param goesByKey whether the count of partitions decides where the message goes */
     public boolean isGiven(TopicLayout topic, boolean goesByKey) {
-        return (!topic.isEncrypted() || topics.keysOf(topic).lease.maySeal())
+        return (topic.isEncrypted()
+                        ? topics.keysOf(topic).lease.maySeal()
+                        : knownToBePlain.contains(topic.firstPartition()))
                 && (!goesByKey || topics.growth.isUpToDate(topic));
     }
 
-    /** Calls back once it {@link #isGiven}, however long that takes. */
+    /** Calls back once it {@link #isGiven}, however long that takes. It fails with {@link Failure#UNAVAILABLE} if it should be tried again. */
     public void await(
             String name, BooleanSupplier goesByKey, Consumer<TopicLayout> given, Consumer<ClientException> failed) {
         Runnable again = () -> await(name, goesByKey, given, failed);
@@ -40,6 +53,8 @@ public final class PublishClearance {
                                     again.run();
                                 },
                                 failed);
+                    } else if (watch == null && !knownToBePlain.contains(topic.firstPartition())) {
+                        ruleOutALoss(topic, again, failed);
                     } else if (!topics.growth.isUpToDate(topic) && goesByKey.getAsBoolean()) {
                         topics.growth.catchUp(topic, again, failed);
                     } else {
@@ -47,5 +62,65 @@ public final class PublishClearance {
                     }
                 },
                 failed);
+    }
+
+    /** Whatever fails here is tried again for the first message. */
+    public void prepare(TopicLayout topic, Runnable then) {
+        if (topic.isEncrypted() || knownToBePlain.contains(topic.firstPartition())) {
+            then.run();
+        } else {
+            ruleOutALoss(topic, then, error -> then.run());
+        }
+    }
+
+    /** A liar can show a plain topic that a recovery has lost, and whose name an encrypted one has taken since. It would be sent plain text. */
+    private void ruleOutALoss(TopicLayout shown, Runnable then, Consumer<ClientException> failed) {
+        topics.findForPublishing(
+                shown,
+                topic -> {
+                    Runnable onKept = () -> {
+                        knownToBePlain.add(topic.firstPartition());
+                        if (!topic.groups().contains(GroupTree.ROOT)) {
+                            topics.routeTo(GroupTree.ROOT).disconnectIfUnused();
+                        }
+                        then.run();
+                    };
+                    if (topics.wasConfirmed(topic)) {
+                        onKept.run();
+                    } else {
+                        askHosts(
+                                topic,
+                                topic.groups().stream()
+                                        .filter(group -> group != GroupTree.ROOT)
+                                        .iterator(),
+                                onKept,
+                                failed);
+                    }
+                },
+                failed);
+    }
+
+    /** P8: other groups take messages while group 0 is down. So an honest member's word that it hosts the topic must do. */
+    private void askHosts(
+            TopicLayout topic, Iterator<Integer> groups, Runnable onKept, Consumer<ClientException> failed) {
+        if (!groups.hasNext()) {
+            failed.accept(new ClientException(Failure.UNAVAILABLE, "too few members answer to confirm the topic"));
+            return;
+        }
+        Route route = topics.routeTo(groups.next());
+        QuorumQuery.run(
+                route,
+                id -> new ToNode.PlacementQuery(id, topic.name()),
+                (member, answer) -> answer instanceof ToClient.Placed placed
+                        && placed.proofs().stream()
+                                .anyMatch(proof -> topic.placements().contains(proof.placement())),
+                route.members.maxFaulty() + 1,
+                answers -> {
+                    if (answers > route.members.maxFaulty()) {
+                        onKept.run();
+                    } else {
+                        askHosts(topic, groups, onKept, failed);
+                    }
+                });
     }
 }

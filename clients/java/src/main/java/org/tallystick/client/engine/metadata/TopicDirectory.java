@@ -107,6 +107,7 @@ public final class TopicDirectory {
     /** The following group that is asked first: drawn at random, and then the last that has helped. 0 until it is drawn. */
     private int firstFollower;
 
+    private long missedAQuorumAtMicros = LONG_AGO;
     private int revision;
     private boolean isClosed;
 
@@ -186,7 +187,12 @@ public final class TopicDirectory {
     }
 
     private boolean isConfirmed(TopicLayout topic) {
-        return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery() && !lossCheck.isOutdated();
+        return wasConfirmed(topic) && !lossCheck.isOutdated();
+    }
+
+    /** Whether a quorum has shown it not to be lost, as of the last proven recovery. A liar cannot undo that by naming a later one. */
+    boolean wasConfirmed(TopicLayout topic) {
+        return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery();
     }
 
     /** For an encrypted topic that {@link #find} has found. */
@@ -247,12 +253,19 @@ public final class TopicDirectory {
 
     /**
      * Like {@link #find}, but not a topic that a recovery has lost, if a quorum of group 0 answers. Otherwise the topic is found
-     * all the same (P5), and may be one that {@link #isUnconfirmed}. A publisher can do without this, because a lost topic takes no
-     * message.
+     * all the same (P5), and may be one that {@link #isUnconfirmed}.
      */
     public void findKept(
             String name, long deadlineMicros, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
         findKept(name, deadlineMicros, Wanted.FOR_READING, found, failed);
+    }
+
+    /** Like {@link #findKept}, but the topic is never unconfirmed. One that lies in group 0 alone has no other way to be confirmed, so that is asked even in an outage. */
+    void findForPublishing(TopicLayout shown, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        if (shown.groups().stream().allMatch(group -> group == GroupTree.ROOT)) {
+            lossCheck.forgetOutage();
+        }
+        findKept(shown.name(), Scheduler.NEVER, Wanted.provenSince(0), found, failed);
     }
 
     /** Like {@link #findKept}, with the terms that the topic had when the client last found it. Only a replay of the governance log shows those. */
@@ -260,7 +273,7 @@ public final class TopicDirectory {
         findKept(name, deadlineMicros, new Wanted(0, true, true), topic -> found.accept((Topic) topic), failed);
     }
 
-    /** Like {@link #describe}, but it reads the governance log on first, and so answers as a new client would. */
+    /** Like {@link #describe}, but it reads the governance log on first, to the end that a quorum shows if one answers. */
     public void describeAfresh(
             String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         findKept(
@@ -428,6 +441,7 @@ public final class TopicDirectory {
         private final Scheduler.Alarm nextFollower = scheduler.alarm(this::askNextFollower);
         private int afterPartition;
         private int lastFollower;
+        private boolean hasAskedAny;
         private boolean hasAskedRoot;
         private boolean isOver;
 
@@ -459,7 +473,43 @@ public final class TopicDirectory {
                         Failure.NO_SUCH_TOPIC,
                         "There is no topic '" + name + "', because a name must be 1 to " + Names.MAX_LENGTH
                                 + " letters, digits, '.', '_' or '-'.")));
-            } else if (trusted.roster().groups().size() == 1) {
+            } else if (readSinceMicros != LONG_AGO && scheduler.now() - missedAQuorumAtMicros > TIMEOUT_MICROS) {
+                readToTheEnd();
+            } else {
+                askAnyMember();
+            }
+        }
+
+        /** One member may lag or lie, and so show old terms. P5: its word will do while no quorum of group 0 answers. */
+        private void readToTheEnd() {
+            Scheduler.Alarm makeDo = scheduler.alarm(() -> {
+                missedAQuorumAtMicros = scheduler.now();
+                askAnyMember();
+            });
+            if (trusted.roster().groups().size() > 1) {
+                makeDo.setIn(SLOW_RETRY_MICROS);
+            }
+            governance.await(
+                    catalog -> isOver,
+                    Assurance.BEST_EFFORT,
+                    deadlineMicros,
+                    (catalog, isConfirmed) -> {
+                        makeDo.cancel();
+                        missedAQuorumAtMicros = isConfirmed ? LONG_AGO : scheduler.now();
+                        if (!conclude(catalog)) {
+                            askAnyMember();
+                        }
+                    },
+                    unconfirmed -> askAnyMember(),
+                    this::fail);
+        }
+
+        private void askAnyMember() {
+            if (isOver || hasAskedAny) {
+                return;
+            }
+            hasAskedAny = true;
+            if (trusted.roster().groups().size() == 1) {
                 askRoot();
             } else {
                 askFollower();
@@ -709,7 +759,8 @@ public final class TopicDirectory {
         String who = trusted.members.isHomeOnly() ? trusted.memberName(trusted.members.home()) : "a quorum of members";
         return new ClientException(
                 Failure.NO_SUCH_TOPIC,
-                "There is no topic '" + name + "', according to " + who + ". Check the name, or create it first.");
+                "There is no topic '" + name + "', according to " + who + ". Check the name, or create it first."
+                        + (lossCheck.recovery() > 0 ? " If it once existed, a recovery has lost it." : ""));
     }
 
     public static ClientException noSuchPartition(TopicLayout topic, int partition) {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.publish;
 
+import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
@@ -199,6 +200,11 @@ public final class PublisherEngine {
     }
 
     private void lookUp(String name, Queue<PendingMessage> waiting) {
+        lookUp(name, waiting, FIRST_PAUSE_MICROS);
+    }
+
+    /** @param pauseMicros before the next try, if too few members answer */
+    private void lookUp(String name, Queue<PendingMessage> waiting, long pauseMicros) {
         if (waiting.isEmpty()) {
             awaitingTopic.remove(name);
             return;
@@ -214,9 +220,12 @@ public final class PublisherEngine {
                     }
                 },
                 error -> {
-                    if (error.failure() == Failure.NO_KEY && topics.awaitsItsOwner(name)) {
+                    boolean isOutage = error.failure() == Failure.UNAVAILABLE;
+                    if (isOutage || (error.failure() == Failure.NO_KEY && topics.awaitsItsOwner(name))) {
                         results.blame(String.valueOf(error.getMessage()));
-                        scheduler.alarm(() -> lookUp(name, waiting)).setIn(scheduler.jittered(SLOW_RETRY_MICROS));
+                        scheduler
+                                .alarm(() -> lookUp(name, waiting, Math.min(2 * pauseMicros, RETRY_MICROS)))
+                                .setIn(scheduler.jittered(isOutage ? pauseMicros : SLOW_RETRY_MICROS));
                         return;
                     }
                     // A later message may have been sent after the topic's creation, and these answers given before it.

@@ -165,6 +165,10 @@ final class PublisherIds implements Sequencer.Ids {
                 || certifiedMillis.getOrDefault(partition, 0L) >= validFromMillis(publisher);
     }
 
+    boolean mayRankBelowAPredecessor() {
+        return seniority.isDisputed();
+    }
+
     void askClocksAbout(PublisherId publisher, int partition, Route route, Runnable whenDone) {
         if (ranksByStart || isExpiryUnconfirmed(publisher, partition)) {
             clocks.askAQuorum(route, whenDone);

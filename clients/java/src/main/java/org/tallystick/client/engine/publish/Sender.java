@@ -77,6 +77,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     /** Partitions whose next message waits for a quorum to say how far the log goes. */
     private final Set<Sequencer<PendingMessage>> awaitingNumbers = new LinkedHashSet<>(0);
 
+    /** Partitions about which a quorum has been asked before their first slice. */
+    private final Set<Sequencer<PendingMessage>> surveyed = new LinkedHashSet<>(0);
+
     /** Oldest first, which is also each partition's order. */
     private final Map<InFlightSlice<PendingMessage>, Transmission> unanswered = new LinkedHashMap<>(2);
 
@@ -222,6 +225,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                     sequencer.nextInDoubt(recovery, ids.mayHaveExpired(sequencer.publisher(), sequencer.partition));
             if (neededBytes > 0 && !maySign(sequencer)) {
                 awaitClocks(sequencer);
+            } else if (neededBytes > 0 && ids.mayRankBelowAPredecessor() && !surveyed.contains(sequencer)) {
+                survey(sequencer);
             } else if (neededBytes > 0 && inDoubt != null) {
                 awaitNumbers(sequencer, inDoubt);
             } else if (neededBytes > 0) {
@@ -253,13 +258,27 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             PublisherId publisher = sequencer.publisher();
             QuorumQuery.askForLastSlice(
                     route, () -> new ProvenLastSlice(trusted, publisher, sequencer.partition), asked -> {
-                        awaitingNumbers.remove(sequencer);
                         sequencer.onAskedAbout(inDoubt, asked.kept(), asked.recovery());
-                        if (sequencer.queuedCount() > 0) {
-                            picker.add(sequencer);
-                            pump.request();
-                        }
+                        onNumbers(sequencer);
                     });
+        }
+    }
+
+    /** A first slice below a trimmed session would look as if it had been logged, overtaken and trimmed. So the session is found out first. */
+    private void survey(Sequencer<PendingMessage> sequencer) {
+        if (awaitingNumbers.add(sequencer)) {
+            askForLastSlice(sequencer, asked -> {
+                surveyed.add(sequencer);
+                onNumbers(sequencer);
+            });
+        }
+    }
+
+    private void onNumbers(Sequencer<PendingMessage> sequencer) {
+        awaitingNumbers.remove(sequencer);
+        if (sequencer.queuedCount() > 0) {
+            picker.add(sequencer);
+            pump.request();
         }
     }
 
@@ -274,11 +293,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         release(sequencer -> sequencer.queuedCount() == 0 || maySign(sequencer));
         if (!awaitingClocks.isEmpty()) {
             if (ids.areRenewed()) {
-            results.blame("the members do not confirm that it is "
-                    + Instant.ofEpochMilli(scheduler.wallMillis())
-                    + ": check this machine's clock");
-            // It may be their clocks that are behind, and a partition's time never falls.
-            awaitingClocks.forEach(sequencer -> resolverOf(sequencer).askForTime());
+                results.blame("the members do not confirm that it is "
+                        + Instant.ofEpochMilli(scheduler.wallMillis())
+                        + ": check this machine's clock");
+                // It may be their clocks that are behind, and a partition's time never falls.
+                awaitingClocks.forEach(sequencer -> resolverOf(sequencer).askForTime());
             } else {
                 results.blame("too few members answer");
             }

@@ -25,6 +25,7 @@ final class Seniority {
 
     private long firstAcknowledgedMillis = Long.MAX_VALUE;
     private boolean hasAgreedWithALeader;
+    private boolean isDisputed;
 
     /** The latest start that was in the log before this publisher's first acknowledgement. */
     private long lastPredecessorMillis;
@@ -43,11 +44,18 @@ final class Seniority {
         return latestStartMillis != Long.MAX_VALUE;
     }
 
+    /** Whether the members' clocks differ, so that another quorum may have dated a predecessor later. */
+    boolean isDisputed() {
+        return isDisputed;
+    }
+
     /** A clock that the members bear out is kept, since it is finer than a round trip. */
     void dateBy(QuorumTime members) {
         long earliest = members.earliestMillis() + startedAtMillis;
         long latest = members.latestMillis() + startedAtMillis;
-        boolean isBorneOut = earliest <= ownStartMillis && ownStartMillis <= Math.min(latest, earliest + AGREEMENT_MILLIS);
+        boolean isBorneOut =
+                earliest <= ownStartMillis && ownStartMillis <= Math.min(latest, earliest + AGREEMENT_MILLIS);
+        isDisputed = members.spreadMillis() > AGREEMENT_MILLIS;
         correctionMillis = isBorneOut ? 0 : earliest - ownStartMillis;
         latestStartMillis = Math.max(isBorneOut ? ownStartMillis : latest, members.fastestMillis() + startedAtMillis);
     }

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.LONG_MESSAGE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
@@ -121,7 +122,7 @@ public final class HedgeDelay {
 
     public void allowLongerMessages() {
         longMessageMicros =
-                Math.min(Math.max(SLOW_RETRY_MICROS, LONG_MESSAGE_FACTOR * longMessageMicros()), MEMORY_MICROS);
+                Math.min(Math.max(SLOW_RETRY_MICROS, LONG_MESSAGE_FACTOR * longMessageMicros()), LONG_MESSAGE_MICROS);
         lengthenedAtMicros = scheduler.now();
     }
 

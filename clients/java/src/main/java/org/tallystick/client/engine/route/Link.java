@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.LONG_MESSAGE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
@@ -320,15 +321,20 @@ public final class Link implements Network.Receiver {
     private static int partitionOf(ToNode request) {
         if (request instanceof ToNode.HeadProofQuery query) {
             return query.partition();
-        } else if (request instanceof ToNode.CheckpointQuery query) {
+        }
+        if (request instanceof ToNode.CheckpointQuery query) {
             return query.partition();
-        } else if (request instanceof ToNode.SequenceQuery query) {
+        }
+        if (request instanceof ToNode.SequenceQuery query) {
             return query.partition();
-        } else if (request instanceof ToNode.FinalSequenceQuery query) {
+        }
+        if (request instanceof ToNode.FinalSequenceQuery query) {
             return query.partition();
-        } else if (request instanceof ToNode.Locate query) {
+        }
+        if (request instanceof ToNode.Locate query) {
             return query.partition();
-        } else if (request instanceof ToNode.LocateTime query) {
+        }
+        if (request instanceof ToNode.LocateTime query) {
             return query.partition();
         }
         return request instanceof ToNode.Fetch query ? query.partition() : Catalog.GOVERNANCE_PARTITION;
@@ -504,7 +510,7 @@ public final class Link implements Network.Receiver {
     private void check() {
         // An answer may be waiting for a client that is short of CPU, and a new handshake would take more of that.
         long timeoutMicros = TIMEOUT_MICROS + Math.min(TIMES_OWN_LATENESS * scheduler.lateMicros(), MEMORY_MICROS);
-        long allowedMicros = timeoutMicros + (isReceiving() ? MEMORY_MICROS : 0);
+        long allowedMicros = timeoutMicros + (isReceiving() ? LONG_MESSAGE_MICROS : 0);
         if (route.uses(this) && pongDueMicros != Scheduler.NEVER) {
             // On a slow line the ping, and any question, waits behind the slices.
             allowedMicros += route.delay.sendingMicros(route.bytesInFlight());

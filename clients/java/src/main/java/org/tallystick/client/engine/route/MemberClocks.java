@@ -1,18 +1,18 @@
 package org.tallystick.client.engine.route;
 
-import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
-import java.util.Objects;
-import java.util.Optional;
-import org.tallystick.ledger.wire.SignedStanding;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.ledger.wire.SignedStanding;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -82,7 +82,9 @@ public final class MemberClocks {
     void onReports(Route route, List<SignedStanding.Report> reports, long askedAtMicros) {
         take(
                 route,
-                reports.stream().map(one -> new QuorumTime.Reading(one.dateMillis(), monotonicMillis())).toList(),
+                reports.stream()
+                        .map(one -> new QuorumTime.Reading(one.dateMillis(), monotonicMillis()))
+                        .toList(),
                 askedAtMicros / Scheduler.MILLIS);
     }
 
@@ -163,10 +165,7 @@ public final class MemberClocks {
         }
 
         void begin() {
-            route.ranking
-                    .inTurn()
-                    .sorted(Comparator.comparing(member -> route.existingLink(member) == null))
-                    .forEach(unasked::add);
+            route.cheapestFirst().forEach(unasked::add);
             outstanding = unasked.size();
             askTheRest.setIn(route.delay.patienceMicros());
             makeDo.setIn(SLOW_RETRY_MICROS);

@@ -78,6 +78,7 @@ public final class QuorumQuery {
         IntPredicate isEnough = answers -> answers - inquiry.dissenters() >= quorum;
         ask(
                 route,
+                route.members.all(),
                 inquiry::question,
                 check,
                 isEnough,
@@ -98,7 +99,15 @@ public final class QuorumQuery {
             AnswerCheck check,
             IntPredicate isEnough,
             IntConsumer whenDone) {
-        ask(route, question, check, isEnough, false, whenDone);
+        ask(route, route.members.all(), question, check, isEnough, false, whenDone);
+    }
+
+    /** Asks only f + 1 members, of which one is honest, and first those that cost no handshake. */
+    public static void runWithAFew(
+            Route route, LongFunction<ToNode> question, AnswerCheck check, IntConsumer whenDone) {
+        List<Integer> few =
+                route.cheapestFirst().limit(route.members.maxFaulty() + 1).toList();
+        ask(route, few, question, check, answers -> answers == few.size(), false, whenDone);
     }
 
     /** Waits for a quorum until every member has answered or its link has failed, so a liar that answers at once hurries nobody. */
@@ -154,6 +163,7 @@ public final class QuorumQuery {
 
     private static void ask(
             Route route,
+            List<Integer> members,
             LongFunction<ToNode> question,
             AnswerCheck check,
             IntPredicate isEnough,
@@ -164,9 +174,9 @@ public final class QuorumQuery {
             query.finish();
             return;
         }
-        query.outstanding.addAll(route.members.all());
+        query.outstanding.addAll(members);
         long retryUntilMicros = route.scheduler.now() + MAX_PATIENCE_MICROS;
-        for (int member : route.members.all()) {
+        for (int member : members) {
             query.askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
                 try {
                     if (!query.isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {

@@ -12,8 +12,9 @@ import org.tallystick.ledger.log.RowRemoval;
  * @param earliestMillis if each member read its clock just as its answer arrived
  * @param latestMillis if each did so just as it was asked
  * @param fastestMillis like the earliest, by the clock that is furthest ahead. Another quorum may have given that
+ * @param spreadMillis how far their clocks are apart
  */
-public record QuorumTime(long earliestMillis, long latestMillis, long fastestMillis) {
+public record QuorumTime(long earliestMillis, long latestMillis, long fastestMillis, long spreadMillis) {
     /** A date from which a session can still be made. */
     private static final long LAST_DATE_MILLIS = 1L << 45;
 
@@ -26,9 +27,13 @@ public record QuorumTime(long earliestMillis, long latestMillis, long fastestMil
 
     static QuorumTime of(List<Reading> readings, long askedAtMillis, int maxFaulty) {
         List<Long> earliest = latestFirst(readings.stream().map(one -> one.dateMillis - one.heardAtMillis));
-        long latest = latestFirst(readings.stream().map(one -> one.dateMillis - askedAtMillis)).get(maxFaulty);
+        long latest = latestFirst(readings.stream().map(one -> one.dateMillis - askedAtMillis))
+                .get(maxFaulty);
         return new QuorumTime(
-                earliest.get(maxFaulty), latest, Math.min(earliest.get(0), latest + RowRemoval.GRACE_MILLIS));
+                earliest.get(maxFaulty),
+                latest,
+                Math.min(earliest.get(0), latest + RowRemoval.GRACE_MILLIS),
+                earliest.get(0) - earliest.get(earliest.size() - 1));
     }
 
     private static List<Long> latestFirst(Stream<Long> dates) {

@@ -35,7 +35,8 @@ public final class RelayedStandings {
 
     private long failedAtMicros;
 
-    RelayedStandings(Scheduler scheduler, TrustedRoster trusted, Route route, MemberClocks clocks, Supplier<Digest> nonces) {
+    RelayedStandings(
+            Scheduler scheduler, TrustedRoster trusted, Route route, MemberClocks clocks, Supplier<Digest> nonces) {
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.route = route;

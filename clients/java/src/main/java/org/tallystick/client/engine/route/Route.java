@@ -278,6 +278,11 @@ public final class Route {
         routes.recoveries.fetch(group, link, then);
     }
 
+    /** All members, beginning with those to which there is a connection. */
+    Stream<Integer> cheapestFirst() {
+        return ranking.inTurn().sorted(Comparator.comparing(member -> existingLink(member) == null));
+    }
+
     public @Nullable Link existingLink(int member) {
         Link link = links[member];
         return link == null || link.isClosed() ? null : link;

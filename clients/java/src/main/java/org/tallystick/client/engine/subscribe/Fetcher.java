@@ -420,7 +420,10 @@ final class Fetcher implements RouteUser {
      */
     boolean judgeUnconfirmed(Assignment assignment) {
         int epoch = trusted.roster().epoch();
-        if (assignment.unconfirmed.canNeverBeConfirmed(epoch)) {
+        if (assignment.unconfirmed.canNeverBeConfirmed(epoch) && assignment.unconfirmed.hasOneJump()) {
+            remove(assignment);
+            recoveryCheck.checkJump(assignment, route.requestDeadline());
+        } else if (assignment.unconfirmed.canNeverBeConfirmed(epoch)) {
             subscriber.stop(
                     assignment,
                     new ClientException(

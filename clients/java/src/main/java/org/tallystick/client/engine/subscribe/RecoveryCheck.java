@@ -13,6 +13,7 @@ import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -211,6 +212,24 @@ final class RecoveryCheck {
                 }
             });
         }
+    }
+
+    /** The partition delivers nothing until a quorum has shown where its log starts. P5: if none does in time, the jump stays unconfirmed. */
+    void checkJump(Assignment assignment, long deadlineMicros) {
+        var latest = new ProvenCheckpoint(trusted, assignment.cursor.partition, null);
+        QuorumQuery.run(route, latest, answers -> {
+            if (answers >= trusted.members.quorum()) {
+                assignment.unconfirmed.onTrimPoint(
+                        latest.trimPoint(), trusted.recoveryOf(route.group).number());
+            } else if (!assignment.isActive()) {
+                return;
+            } else if (scheduler.now() < deadlineMicros) {
+                scheduler.alarm(() -> checkJump(assignment, deadlineMicros)).setIn(SLOW_RETRY_MICROS);
+                return;
+            }
+            assignment.unconfirmed.onJumpChecked();
+            start(assignment);
+        });
     }
 
     /** The new log may never grow long enough to contradict a lost position. */

@@ -2,6 +2,7 @@ package org.tallystick.client.engine.subscribe;
 
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 
@@ -18,8 +19,11 @@ final class UnconfirmedReads {
     /** After a jump to a trim point, no later range says anything about what came before. */
     private boolean hasJumped;
 
-    /** The hash of the checkpoint for that jump, if nothing else before it was unconfirmed. A chain that holds it vouches for the jump. */
-    private @Nullable Digest soleCheckpoint;
+    /** The checkpoint for that jump, if nothing else before it was unconfirmed. A chain that holds it vouches for the jump. */
+    private @Nullable CertifiedCheckpoint soleCheckpoint;
+
+    /** Whether the last range since that jump was unconfirmed too. */
+    private boolean hasReadOn;
 
     private int reopenedInEpoch;
     private long count;
@@ -29,8 +33,11 @@ final class UnconfirmedReads {
     }
 
     void onRange(CertifiedRange range, boolean isUnconfirmed, int presentEpoch) {
-        if (soleCheckpoint != null
-                && range.batches().stream().anyMatch(batch -> batch.hash().equals(soleCheckpoint))) {
+        hasReadOn = isUnconfirmed;
+        Digest awaited =
+                soleCheckpoint == null ? null : soleCheckpoint.batch().header().hash();
+        if (awaited != null
+                && range.batches().stream().anyMatch(batch -> batch.hash().equals(awaited))) {
             soleCheckpoint = null;
             hasJumped = false;
         }
@@ -41,12 +48,34 @@ final class UnconfirmedReads {
     }
 
     void onJump(CertifiedCheckpoint proof, boolean isUnconfirmed, int presentEpoch) {
-        soleCheckpoint = isUnconfirmed && !exist() ? proof.batch().header().hash() : null;
+        soleCheckpoint = isUnconfirmed && !exist() ? proof : null;
+        hasReadOn = false;
         if (isUnconfirmed) {
             count++;
             epoch = Math.min(epoch, presentEpoch);
         }
         hasJumped = exist();
+    }
+
+    /** Whether nothing before the jump is unconfirmed, so that the members can still bear it out. */
+    boolean hasOneJump() {
+        return soleCheckpoint != null;
+    }
+
+    /** Takes the trim point that a quorum shows. If that has reached the jump's, what was skipped is truly gone. */
+    void onTrimPoint(ChainHead shown, long inRecovery) {
+        if (soleCheckpoint != null) {
+            ChainHead jumpedTo = soleCheckpoint.checkpoint().start().head();
+            boolean isPassed = shown.height() > jumpedTo.height() && shown.nextOffset() >= jumpedTo.nextOffset();
+            if (soleCheckpoint.batch().recovery() <= inRecovery && (shown.equals(jumpedTo) || isPassed)) {
+                hasJumped = false;
+                epoch = hasReadOn ? epoch : NONE;
+            }
+        }
+    }
+
+    void onJumpChecked() {
+        soleCheckpoint = null;
     }
 
     /** Call it when a quorum is asked, and give the result to {@link #onQuorum}. */
@@ -61,6 +90,7 @@ final class UnconfirmedReads {
         }
     }
 
+    /** By reading on. */
     boolean canNeverBeConfirmed(int presentEpoch) {
         return hasJumped && epoch < presentEpoch;
     }

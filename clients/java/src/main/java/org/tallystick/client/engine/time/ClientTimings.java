@@ -53,6 +53,9 @@ public final class ClientTimings {
     /** How long a hedge's outcome counts, and the longest that one member keeps a subscriber that is behind. */
     public static final long MEMORY_MICROS = 60 * SECONDS;
 
+    /** The most that a message gets while parts of it keep arriving. It carries the largest batch at 4 KB a second. */
+    public static final long LONG_MESSAGE_MICROS = 600 * SECONDS;
+
     /** How long a proven liar is avoided. It is not for ever, because a repaired disk looks the same. */
     public static final long LIE_MICROS = 3600 * SECONDS;
 

@@ -13,6 +13,7 @@ import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.client.model.TopicPartition;
@@ -97,6 +98,23 @@ class LostGovernanceFromAnotherMemberTest {
         servesTheLostBranch(exchange.home());
 
         assertThat(exchange.failureOf(app.engine.topic(LOST)).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+    }
+
+    /** An encrypted topic may have that name by now. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norGetAPublisherToSendItPlainText(boolean areTheOthersCutOff) {
+        exchange.log.recover(LOG, keptHeight);
+        servesTheLostBranch(exchange.home());
+        exchange.nodes.stream().skip(1).forEach(node -> node.isDown = areTheOthersCutOff);
+
+        var sent = app.publisher().send(OutgoingMessage.ofText(LOST, "secret"));
+        app.engine.newPublisher(PublisherOptions.DEFAULT).send(OutgoingMessage.ofText(LOST, "secret"));
+        exchange.runFor(20_000);
+        exchange.nodes.forEach(node -> node.isDown = false);
+
+        assertThat(exchange.failureOf(sent).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+        assertThat(exchange.slicesReceived()).isZero();
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.tallystick.client.engine.ScriptedExchange.text;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,9 +243,9 @@ class LostProofsTest {
 
     @Test
     void aProcessThatIsGivenItsSessionStillPublishesThroughOneMember() {
+        PublisherEngine given = processWithSession(GIVEN_SESSION, App::confirmsTheTopic);
         exchange.log.recover(FIRST_ID, 2);
         exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
-        PublisherEngine given = processWithSession(GIVEN_SESSION);
 
         assertThat(exchange.await(given.send(text("third").withSequence(2))).offset())
                 .isEqualTo(2);
@@ -263,10 +264,14 @@ class LostProofsTest {
     }
 
     private PublisherEngine processWithSession(long session) {
+        return processWithSession(session, any -> {});
+    }
+
+    private PublisherEngine processWithSession(long session, Consumer<App> atItsStart) {
         app.engine.close();
-        return exchange.secondProcessOf(app, ClientOptions.DEFAULT)
-                .engine
-                .newPublisher(PublisherOptions.DEFAULT.withId(0, PublisherId.NO_EXPIRY, session));
+        App next = exchange.secondProcessOf(app, ClientOptions.DEFAULT);
+        atItsStart.accept(next);
+        return next.engine.newPublisher(PublisherOptions.DEFAULT.withId(0, PublisherId.NO_EXPIRY, session));
     }
 
     /** The members answer with the later process's slice, which lies below what the first believes to be logged. */
@@ -399,6 +404,7 @@ class LostProofsTest {
         exchange.offersShortcuts = false;
         app.engine.close();
         App second = exchange.secondProcessOf(app, ClientOptions.DEFAULT);
+        second.confirmsTheTopic();
         exchange.nodes.forEach(node -> node.hears = request -> request instanceof ToNode.Ping ? null : request);
         int before = exchange.slicesReceived();
         var receipt = second.publisher().send(text("new"));

@@ -56,7 +56,8 @@ class RestartTest {
     void aProcessWhoseClockIsBehindStillTakesOver() {
         exchange.await(before.send(text("from the later clock")));
 
-        assertThat(exchange.await(successorWithAClockOffBy(-60_000).send(text("from the earlier clock"))).sequence())
+        assertThat(exchange.await(successorWithAClockOffBy(-60_000).send(text("from the earlier clock")))
+                        .sequence())
                 .isEqualTo(1);
     }
 
@@ -82,7 +83,20 @@ class RestartTest {
         exchange.await(before.send(text("a")));
         exchange.trimEverything(FIRST_ID);
 
-        assertThat(exchange.await(successorWithAClockOffBy(-60_000).send(text("b"))).sequence()).isEqualTo(1);
+        assertThat(exchange.await(successorWithAClockOffBy(-60_000).send(text("b")))
+                        .sequence())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void soDoesOneThatAnotherQuorumHasDatedBeforeItsPredecessor() {
+        exchange.nodes.subList(2, 5).forEach(node -> node.clockErrorMillis = 20_000);
+        exchange.await(before.send(text("a")));
+        exchange.trimEverything(FIRST_ID);
+        exchange.nodes.get(2).crashes();
+
+        assertThat(exchange.await(second.publisher().send(text("b"))).sequence())
+                .isEqualTo(1);
     }
 
     /** Three members date the first start, and two of them then tell the next process the true time. */

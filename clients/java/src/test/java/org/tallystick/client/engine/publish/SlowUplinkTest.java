@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.wire.ToNode;
 
 /** A large message takes seconds to leave the publisher, whose connections share one line. Its pings wait behind it, and its hedges beside it. */
@@ -22,17 +21,15 @@ class SlowUplinkTest {
     private static final int MESSAGE_BYTES = 1_000_000;
 
     private final ScriptedExchange exchange = new ScriptedExchange();
-    private long frameTimeoutMillis = Long.MAX_VALUE;
 
     private record Frame(ScriptedNode.Session session, ToNode message, int bytes) {}
 
     /** The way to one member. What is under way when a connection closes is lost. */
-    private final class Way {
+    private static final class Way {
         private final ScriptedNode node;
         private final ArrayDeque<Frame> frames = new ArrayDeque<>();
         private final Set<ToNode> arrived = Collections.newSetFromMap(new IdentityHashMap<>());
         private long carriedBytes;
-        private long millisInFrame;
 
         Way(ScriptedNode node) {
             this.node = node;
@@ -48,7 +45,6 @@ class SlowUplinkTest {
         boolean isBusy() {
             if (frames.removeIf(frame -> !node.sessions.contains(frame.session))) {
                 carriedBytes = 0;
-                millisInFrame = 0;
             }
             return !frames.isEmpty();
         }
@@ -60,12 +56,6 @@ class SlowUplinkTest {
                 carriedBytes = frames.isEmpty() ? 0 : carriedBytes - frame.bytes;
                 arrived.add(frame.message);
                 frame.session.send(frame.message);
-                millisInFrame = 0;
-            }
-            millisInFrame += STEP_MILLIS;
-            if (millisInFrame > frameTimeoutMillis) {
-                node.crashes();
-                node.isDown = false;
             }
         }
     }
@@ -94,14 +84,6 @@ class SlowUplinkTest {
     void soDoesTheLineToAnOnlyMember() {
         assertThat(timesWhatTheBytesNeed(ClientOptions.DEFAULT.withOnlyMember(0), 250, 1))
                 .isLessThan(1.5);
-    }
-
-    @Test
-    @KnownBug("CORE-405")
-    void aMessageGetsOverAVerySlowLineThoughNodesHangUpOnAFrameAfterAMinute() {
-        frameTimeoutMillis = 60_000;
-
-        messagesNeedAtMostFourTimesAsLongAsTheirBytes(250, 1);
     }
 
     /** The longer wait is only for closing the link. A standby's acknowledgement still ends it. */

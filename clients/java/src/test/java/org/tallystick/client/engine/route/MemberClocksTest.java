@@ -74,9 +74,14 @@ class MemberClocksTest {
     @Test
     void aClientThatReachesOnlyItsHomeAndTwoLiarsPublishes() {
         misread(-DAY_MILLIS, exchange.nodes.subList(1, 3));
+        // Without relayed standings, that tells it nothing of the clocks.
+        exchange.offersShortcuts = false;
+        ScriptedExchange.App app = exchange.app();
+        app.confirmsTheTopic();
         exchange.nodes.subList(3, 7).forEach(node -> node.isFrozen = true);
 
-        assertThat(millisUntil(publish(ClientOptions.DEFAULT))).isLessThan(2_100);
+        assertThat(millisUntil(app.engine.newPublisher(PublisherOptions.DEFAULT).send(text("first"))))
+                .isLessThan(2_100);
     }
 
     @Test

@@ -194,6 +194,7 @@ class StartOfAClientTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anAppThatReachesOnlyItsHomeWorksAndIsToldWhatItLacks(boolean isRefused) {
+        app.confirmsTheTopic();
         exchange.nodes.stream().skip(1).forEach(node -> {
             node.isDown = isRefused;
             node.isFrozen = !isRefused;

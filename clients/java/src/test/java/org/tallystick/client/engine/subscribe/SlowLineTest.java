@@ -14,7 +14,6 @@ import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.Start;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A delivery takes long to cross, and all that its member says next waits behind it. Parts of it keep arriving. */
@@ -102,7 +101,6 @@ class SlowLineTest {
     }
 
     @Test
-    @KnownBug("CORE-407")
     void aMessageThatTakesOverAMinuteGetsThroughToo() {
         theMessageGetsThrough(70_000);
     }

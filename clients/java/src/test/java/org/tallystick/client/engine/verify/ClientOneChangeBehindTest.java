@@ -262,6 +262,28 @@ class ClientOneChangeBehindTest {
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.BAD_DATA);
     }
 
+    @Test
+    void aTrueGapThatWasTakenWithoutAQuorumOutlastsAChangeOfKeys() {
+        exchange.write(FIRST_ID, "trimmed");
+        exchange.trimEverything(FIRST_ID);
+        exchange.nodes.forEach(node -> node.says = message ->
+                message instanceof ToClient.Deliver deliver && deliver.range().partition() == FIRST_ID
+                        ? null
+                        : message);
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runUntil(() -> !app.gaps.isEmpty());
+        assertThat(app.gaps).extracting(Gap::possiblyStale).containsExactly(true);
+
+        letTheHonestTakeOver();
+        exchange.nodes.forEach(node -> node.says = message -> message);
+        exchange.trimEverything(FIRST_ID);
+        exchange.write(FIRST_ID, "last");
+        exchange.runFor(60_000);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("last");
+    }
+
     /** The other partition has read nothing on the thieves' word. */
     @Test
     void aRecoveryThatOnlyAForgedTrimPointShowedIsForgottenWithItsKeys() {
@@ -454,10 +476,7 @@ class ClientOneChangeBehindTest {
         exchange.log.signWith(exchange.latestRoster, newKeys);
         exchange.write(FIRST_ID, "true");
 
-        assertThat(succeeds(exchange.app()
-                        .engine
-                        .newPublisher(PublisherOptions.DEFAULT)
-                        .send(ScriptedExchange.text("payment"))))
+        assertThat(succeeds(app.engine.newPublisher(PublisherOptions.DEFAULT).send(ScriptedExchange.text("payment"))))
                 .isTrue();
         assertThat(exchange.await(app.engine.queries().receiptAt(FIRST, 0))).isPresent();
     }

@@ -1,0 +1,21 @@
+# KC-8: one liar could have a new client send plain text under an encrypted topic's name
+
+**Found by** a model that read the documents for known bugs.
+
+**How it showed.** In a scripted exchange, a lying home showed a plain topic that a recovery had lost, and was sent the message in the clear.
+
+**Cause.** A publisher's look-up asked no quorum, since a lost topic takes no message.
+
+**Fix.** `PublishClearance` has a quorum of group 0 name the last recovery, once for each plain topic, and sends nothing until then. While group 0 is silent, f + 1 members of another hosting group will do.
+
+**What failed.** A first version went on if no quorum answered, so a liar only had to cut the client off from the others.
+The further round trip then failed two cases of `SlowViewsTest`. In one, nodes that had only just caught up replaced a leader whose heartbeats were a moment behind. `LeaderFitness` already gave such a leader the benefit of the doubt for its silence, and now does when a quorum misses it too.
+The other gave a new client 0.1 s to get 35 partitions locked, and only 10 were, so its story did not take place. That client now publishes once beforehand.
+
+**Tests.** `LostGovernanceFromAnotherMemberTest#norGetAPublisherToSendItPlainText`.
+Five tests had a new client publish while no quorum answered, to scripted members that go on ordering. Their client now confirms the topic before the fault, and they assert what they did.
+
+**Cost.** Each publisher asks group 0 at its start. While that is silent, its first message to another group comes 2 s later. An app that may reach only its home cannot begin while the members take over a second to answer one another.
+
+**What no client can tell.** A new client without `--secret-topic` knows nothing of a name but what the members say. So a quorum's second governance log deceives it.
+So does a group that has yet to be rebuilt after the loss, while group 0 is out of reach: every answer is the same as in a plain outage of group 0, through which that group must take messages (P8).
