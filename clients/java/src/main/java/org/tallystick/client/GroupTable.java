@@ -172,13 +172,21 @@ public final class GroupTable {
         return get(note.rowName()).nativeSaves();
     }
 
-    /** With those of these notes that it lacks and has room for. */
-    public GroupTable withNotes(Map<TableNote, Integer> notes, long timeMillis) {
+    /**
+     * With those of these notes that it lacks, if it has room for all.
+     *
+     * @param displaces whether older notes make way
+     */
+    public GroupTable withNotes(Map<TableNote, Integer> notes, long timeMillis, boolean displaces) {
         var next = new TreeMap<>(rows);
         notes.forEach((note, number) ->
                 next.putIfAbsent(note.rowName(), new Row(timeMillis, new Bookmarks(Map.of(), number), Map.of())));
         for (TableNote.Kind kind : TableNote.Kind.values()) {
-            notesIn(next, kind.prefix).stream().skip(TableNote.MAX_OF_A_KIND).forEach(next::remove);
+            List<String> ofKind = notesIn(next, kind.prefix);
+            if (ofKind.size() > TableNote.MAX_OF_A_KIND && !displaces) {
+                return this;
+            }
+            ofKind.stream().skip(TableNote.MAX_OF_A_KIND).forEach(next::remove);
         }
         return next.equals(rows) || bytesOf(next) > MAX_BYTES
                 ? this

@@ -23,8 +23,8 @@ class TableNoteTest {
                 .mapToObj(TableNoteTest::firstStartOf)
                 .collect(Collectors.toMap(note -> note, note -> 3));
         return GroupTable.EMPTY
-                .withNotes(Map.of(MOVED, 1, firstStartOf(0), 2), 1)
-                .withNotes(crowd, 2);
+                .withNotes(Map.of(MOVED, 1, firstStartOf(0), 2), 1, true)
+                .withNotes(crowd, 2, true);
     }
 
     @Test
@@ -35,6 +35,13 @@ class TableNoteTest {
                 .map(stored::numberOf)
                 .containsExactly(1L, 0L, 3L);
         assertThat(stored.groups()).isEmpty();
+    }
+
+    @Test
+    void aMonitorsQuestionChangesNothingInAFullTable() {
+        GroupTable full = crowdedTable();
+
+        assertThat(full.withNotes(Map.of(firstStartOf(0), 2), 3, false)).isSameAs(full);
     }
 
     @Test

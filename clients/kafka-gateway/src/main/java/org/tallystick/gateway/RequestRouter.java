@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -80,6 +81,7 @@ final class RequestRouter implements RequestHandler {
     private final ProduceHandler.Connection producing;
     private final GroupWaits waits;
     private boolean hasAnswered;
+    private boolean hasJoined;
 
     /** Waits while the client has counts of partitions that no quorum has confirmed. */
     private final AtomicReference<Future<?>> unconfirmedCounts = new AtomicReference<>(new CompletableFuture<>());
@@ -113,6 +115,7 @@ final class RequestRouter implements RequestHandler {
             // That closes the connection, and the client looks for another gateway.
             throw end;
         }
+        hasJoined |= header.apiKey() == ApiKeys.JOIN_GROUP;
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
         String clientId = Objects.requireNonNullElse(header.clientId(), "");
@@ -167,7 +170,8 @@ final class RequestRouter implements RequestHandler {
                                         memory,
                                         connection,
                                         software,
-                                        hasAnswered || software != ClientSoftware.UNNAMED))
+                                        hasAnswered || software != ClientSoftware.UNNAMED,
+                                        hasJoined))
                         .whenComplete((_, error) -> hangUpIfMisdirected(software, error));
         };
     }

@@ -85,6 +85,7 @@ public final class GroupCoordinator {
      * Who sent a request.
      *
      * @param followsAnAnswer false if its connection has had no answer, so that all of that may have been held up
+     * @param hasJoined whether it has joined a group on that connection, as no monitor does
      */
     public record Caller(
             String clientId,
@@ -92,7 +93,8 @@ public final class GroupCoordinator {
             MemoryShare memory,
             ConnectionHandle connection,
             ClientSoftware software,
-            boolean followsAnAnswer) {}
+            boolean followsAnAnswer,
+            boolean hasJoined) {}
 
     /** What a request would commit or clear, and why not in its other partitions. */
     private record Offsets(Map<TopicPartition, Optional<Bookmark>> bookmarks, Map<TopicPartition, Errors> objections) {}

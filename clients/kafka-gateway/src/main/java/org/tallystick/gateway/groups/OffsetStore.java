@@ -105,7 +105,10 @@ final class OffsetStore {
         }
         return doubted.resolve(partitions)
                 .thenComposeAsync(
-                        resumed -> tableOf(group).store(doubted.firstStarts()).thenApply(_ -> resumed), thread);
+                        resumed -> tableOf(group)
+                                .store(doubted.firstStarts(), caller.hasJoined())
+                                .thenApply(_ -> resumed),
+                        thread);
     }
 
     /** Any thread may call it. */
@@ -117,7 +120,7 @@ final class OffsetStore {
     }
 
     CompletableFuture<Void> store(TableNote note) {
-        return forConsumers(tables.get(note.tableIndex()).store(Map.of(note, 1)));
+        return forConsumers(tables.get(note.tableIndex()).store(Map.of(note, 1), true));
     }
 
     void noteUseOf(String group) {

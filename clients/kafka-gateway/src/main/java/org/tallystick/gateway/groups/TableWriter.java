@@ -179,11 +179,11 @@ final class TableWriter {
     }
 
     /** Completes once they are certified. One that the table has keeps its number, and costs no write. */
-    CompletableFuture<Void> store(Map<TableNote, Integer> notes) {
+    CompletableFuture<Void> store(Map<TableNote, Integer> notes, boolean displaces) {
         return read().thenComposeAsync(
                         known -> notes.keySet().stream().allMatch(note -> known.numberOf(note) > 0)
                                 ? CompletableFuture.completedFuture(null)
-                                : edit((table, timeMillis) -> table.withNotes(notes, timeMillis)),
+                                : edit((table, timeMillis) -> table.withNotes(notes, timeMillis, displaces)),
                         thread);
     }
 

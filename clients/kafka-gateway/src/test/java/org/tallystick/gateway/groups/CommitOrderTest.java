@@ -32,7 +32,8 @@ class CommitOrderTest {
 
     @SuppressWarnings("NullAway")
     private static Caller callerOn(long connection, String clientId) {
-        return new Caller(clientId, "", null, new ConnectionHandle(connection, () -> {}), ClientSoftware.OTHER, true);
+        return new Caller(
+                clientId, "", null, new ConnectionHandle(connection, () -> {}), ClientSoftware.OTHER, true, false);
     }
 
     @Test
