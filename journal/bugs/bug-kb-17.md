@@ -6,8 +6,11 @@
 
 **Cause.** It took any certified history from its first peer, before it had heard of the recovery.
 
-**Fix.** After a start, the core takes no peer's range or lock until q − 1 peers have stated no later recovery than its own. A quorum enacted the recovery, and shares an honest member with those.
+**Fix.** After a start, the core takes no peer's range or lock until q − 1 peers have stated no later recovery than its own. A quorum enacted the recovery, and shares an honest member with those, unless that member is this very node.
 
 **Cost.** A node that starts while fewer than q members run serves what it has, and no longer catches up until they do.
+
+**What remains (CORE-802).** A model that tested the fix and had not written it showed that exception on four real members. A node with amnesia could wait for q others, but would then fetch nothing while f are down. That was not tried.
+`norIfAllItsFirstPeersDenyTheRecoveryOrHaveMissedIt` is marked as expected to fail.
 
 **Test.** `LostBranchTest#aLiarCannotFeedItToAnEmptyNodeThatHasYetToHearOfTheRecovery`. `ForgottenLostTopicTest` needs a node that has been fed, so there four peers now hide the recovery in place of two.

@@ -1,6 +1,7 @@
 package org.tallystick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -28,6 +29,7 @@ import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.BatchHeader;
@@ -93,6 +95,15 @@ class BadInputTest {
                 "aware of both",
                 status -> count(status, "clients.connections-refused") + count(status, "peers.connections-refused")
                         >= before + 2);
+    }
+
+    @Test
+    @KnownBug("OPS-705")
+    void nothingIsLoggedOfAnAppThatCouldVerifyNoAcknowledgement() throws ReflectiveOperationException {
+        var app = new TestApp(exchange.folder());
+        app.speakOnlyLevelTwo();
+
+        assertThatThrownBy(() -> app.publish(TARGET, app.slice(partition, 0, "from an old library")));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
@@ -56,6 +59,16 @@ final class TestApp {
 
     LocalIdentity identity() {
         return identity;
+    }
+
+    /** As the previous release does. No program may choose its levels, so this takes reflection. */
+    void speakOnlyLevelTwo() throws ReflectiveOperationException {
+        Class<?> range = Class.forName(LocalIdentity.class.getPackageName() + ".LevelRange");
+        Constructor<?> levels = range.getDeclaredConstructor(int.class, int.class);
+        Field own = LocalIdentity.class.getDeclaredField("levels");
+        levels.setAccessible(true);
+        own.setAccessible(true);
+        own.set(identity, levels.newInstance(FormatLevel.SECOND, FormatLevel.SECOND));
     }
 
     RawLink connect(int member) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.FormatLevel;
@@ -55,6 +56,18 @@ class ThirdLevelTest {
 
         assertThat(log.log(1, log.vote(motion, 1, false))).isEmpty();
         assertThat(hasEffect(added)).isEqualTo(isMended);
+    }
+
+    @Test
+    @KnownBug("CORE-803")
+    void aReplacementThatWasApprovedAndThenRejectedByAllHoldsUpNoGroup() {
+        log.level = FormatLevel.THIRD;
+        var newcomer = new Member("newcomer", SigningKey.generate(log.random).verifyingKey());
+        Motion motion = log.propose(1, new ChangeSeat(changeOfSeatZero(newcomer, log.newNode())));
+        List.of(2, 3).forEach(member -> log.log(member, log.vote(motion, member, true)));
+        List.of(0, 1, 2, 3).forEach(member -> log.log(member, log.vote(motion, member, false)));
+
+        assertThat(hasEffect(charterOf(log.newGroup()))).isTrue();
     }
 
     /** CORE-201. */
