@@ -295,6 +295,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-8](bug-kc-8.md) | KC-8: one liar could have a new client send plain text under an encrypted topic's name |
 | [bug-ops-703](bug-ops-703.md) | OPS-703: without a quorum, the lists exited 0 over old decisions |
 | [bug-ops-704](bug-ops-704.md) | OPS-704: a conduct was called ok when nobody had answered |
+| [bug-kc-10](bug-kc-10.md) | KC-10: subscribers get a message that has no valid receipt (open) |
+| [bug-kc-21](bug-kc-21.md) | KC-21: a restarted app waits while its older process never pauses (open) |
 | [bug-kc-11](bug-kc-11.md) | KC-11: a restarted client believed retired keys again |
 | [bug-kc-13](bug-kc-13.md) | KC-13: a removed reader could open messages for eleven minutes |
 | [bug-kc-23](bug-kc-23.md) | KC-23: messages to encrypted topics failed after a recovery that lost nothing |

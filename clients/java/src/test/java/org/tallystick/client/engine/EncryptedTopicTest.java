@@ -124,6 +124,17 @@ class EncryptedTopicTest {
     }
 
     @Test
+    @KnownBug("KC-8")
+    void aQuorumsSecondGovernanceLogDrawsNoPlainTextFromANewClient() {
+        var second = new ScriptedExchange(TOPIC);
+
+        second.appOf(0, "desk").publisher().send(text("secret"));
+        second.runFor(5_000);
+
+        assertThat(second.loggedTexts(ScriptedExchange.FIRST_ID)).isEmpty();
+    }
+
+    @Test
     void anIdlePublisherLeavesTheOldKeyBeforeItsNextMessage() {
         send("before");
         setReaders(WITHOUT_2);
