@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -23,7 +22,6 @@ import org.tallystick.transport.TransportException.Reason;
 /** Takes one connection through its life: handshake, greeting, frames, close. Runs on the connection's loop. */
 final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.Sink {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelDriver.class);
-    private static final long LARGE_FRAME_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
 
     /** A connection that has had its loop for this long lets the others go first, so a flood delays them little. */
     private static final long TIME_SLICE_NANOS = 500_000;
@@ -188,7 +186,10 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
                 connection.fail(new TransportException(Reason.TIMED_OUT, "a frame was left unfinished"));
             }
         };
-        deadline = connection.loop().schedule(look, LARGE_FRAME_TIMEOUT_MICROS);
+        ConnectionHandler handler = connection.handler();
+        deadline = connection
+                .loop()
+                .schedule(look, handler == null ? ConnectionHandler.FRAME_LOOK_MICROS : handler.frameLookMicros());
     }
 
     private boolean mayDeliver() {

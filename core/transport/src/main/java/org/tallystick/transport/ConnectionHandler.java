@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 
 /** What happens on one connection. Every call comes on the connection's {@link Loop}, and none may block. */
 public interface ConnectionHandler {
+    long FRAME_LOOK_MICROS = 60_000_000;
+
     /** Both ends have accepted each other. Not called if the attempt fails. */
     default void onOpen(Connection connection) {}
 
@@ -18,6 +20,11 @@ public interface ConnectionHandler {
     /** Frames of up to this size that arrive in parts are put together in one buffer, which the connection keeps. None of them is owned. */
     default int reusedBufferBytes() {
         return 0;
+    }
+
+    /** The time until the next look at a large frame. The connection ends unless 128 KiB more of it have come by then. */
+    default long frameLookMicros() {
+        return FRAME_LOOK_MICROS;
     }
 
     /** At least 8 KiB more of a frame have arrived, but not its end. {@link #onFramesRead} follows. */

@@ -108,6 +108,49 @@ class ConnectionTest {
     }
 
     @Test
+    void aFrameThatHasKeptPaceOutlastsTheLookAtIt() throws Exception {
+        var limits = new LinkLimits(32 * Limits.MIB, 64 * Limits.KIB, 64 * Limits.MIB, Duration.ofSeconds(30));
+        var receiver = new EndThatAwaitsALook();
+        var patient = new Server(transport, exchange.node(0), limits, 2) {
+            @Override
+            public long frameBudgetBytes() {
+                return 64 * Limits.MIB;
+            }
+
+            @Override
+            End newEnd() {
+                return receiver;
+            }
+        };
+
+        connect(patient.address(), limits).connection().send(WireFrame.wrapping(new byte[24 * Limits.MIB]));
+
+        assertThat(next(receiver.frames).length).isEqualTo(24 * Limits.MIB);
+    }
+
+    /** It stops reading in the middle of a frame, until the first look has passed. */
+    private static final class EndThatAwaitsALook extends End {
+        private int parts;
+        private int looks;
+
+        @Override
+        public void onPartOfFrame(Connection connection) {
+            if (++parts == 16 && looks < 2) {
+                connection.setReading(false);
+            }
+        }
+
+        @Override
+        public long frameLookMicros() {
+            if (++looks == 1) {
+                return 3_000_000;
+            }
+            opened.join().setReading(true);
+            return FRAME_LOOK_MICROS;
+        }
+    }
+
+    @Test
     void aSenderIsHeldBackAndThenDropsWhileTheOtherEndDoesNotRead() throws Exception {
         End sender =
                 connect(server.address(), new LinkLimits(0, 64 * Limits.KIB, 32 * Limits.MIB, Duration.ofSeconds(30)));

@@ -81,6 +81,18 @@ class GroupsTest {
     }
 
     @Test
+    void oneThatReachesOnlyItsHomePublishesThenToo() {
+        Topic topic = create();
+        exchange.groups().forEach(group -> group.runUntilCaughtUp(group.machines()));
+        exchange.cutPowerEverywhere();
+        PublisherApp confined = exchange.publisherAt(1, true);
+        var sent = confined.publish(topic, 0, "first", 0);
+        confined.process().reachOnly(1);
+
+        assertThat(exchange.reaches(sent::isAcknowledged, 30 * SECOND)).isTrue();
+    }
+
+    @Test
     void aPublisherWhoseIdHasExpiredInAnOutageGoesOnWhileGroupZeroIsDown() {
         Topic topic = topics.get(1);
         var sender = new TestPublisher(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tallystick.client.engine.ClientEngine;
@@ -43,6 +44,7 @@ public final class AppProcess {
     private final int generation;
     private final long startedAtMicros;
     private boolean isAlive = true;
+    private IntPredicate isReached = _ -> true;
     private Predicate<ToClient> isLost = _ -> false;
 
     public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options) {
@@ -155,7 +157,7 @@ public final class AppProcess {
                 new SimulatedConnection(context.group(group), app.credential().app(), rosters, member, new Receiver() {
                     @Override
                     public void onMessage(ToClient message) {
-                        if (!isLost.test(message)) {
+                        if (isReached.test(member) && !isLost.test(message)) {
                             use(_ -> receiver.onMessage(message));
                         }
                     }
@@ -195,6 +197,11 @@ public final class AppProcess {
     /** From now on it hears no such answers, from any member. */
     public void loseAnswers(Predicate<ToClient> which) {
         isLost = which;
+    }
+
+    /** As behind a firewall that drops all other members' traffic. */
+    public void reachOnly(int member) {
+        isReached = other -> other == member;
     }
 
     /** Breaks or stalls some of its connections. */

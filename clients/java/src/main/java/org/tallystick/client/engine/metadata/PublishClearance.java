@@ -100,7 +100,7 @@ public final class PublishClearance {
                 failed);
     }
 
-    /** P8: other groups take messages while group 0 is down. So an honest member's word that it hosts the topic must do. */
+    /** P8: other groups take messages while group 0 is down. So an honest member's word that it hosts the topic must do. An app that reaches only its home cannot have that word, and goes on if the home relays a quorum of that group. */
     private void askHosts(
             TopicLayout topic, Iterator<Integer> groups, Runnable onKept, Consumer<ClientException> failed) {
         if (!groups.hasNext()) {
@@ -108,18 +108,28 @@ public final class PublishClearance {
             return;
         }
         Route route = topics.routeTo(groups.next());
+        var heard = new HashSet<Integer>();
         QuorumQuery.run(
                 route,
                 id -> new ToNode.PlacementQuery(id, topic.name()),
-                (member, answer) -> answer instanceof ToClient.Placed placed
+                (member, answer) -> heard.add(member)
+                        && answer instanceof ToClient.Placed placed
                         && placed.proofs().stream()
                                 .anyMatch(proof -> topic.placements().contains(proof.placement())),
                 route.members.maxFaulty() + 1,
                 answers -> {
                     if (answers > route.members.maxFaulty()) {
                         onKept.run();
-                    } else {
+                    } else if (heard.size() > route.members.maxFaulty()) {
                         askHosts(topic, groups, onKept, failed);
+                    } else {
+                        route.standings.askForAQuorum(reports -> {
+                            if (reports.isEmpty()) {
+                                askHosts(topic, groups, onKept, failed);
+                            } else {
+                                onKept.run();
+                            }
+                        });
                     }
                 });
     }

@@ -167,9 +167,13 @@ class StartOfAClientTest {
         assertThat(exchange.runUntil(publisher.send(text("first"))::isDone)).isLessThan(2_200);
     }
 
-    @Test
-    void anAppThatIsLetThroughOnlyToItsHomeHearsAQuorumThere() {
-        exchange.nodes.stream().skip(1).forEach(node -> node.refusesClients = true);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAppThatIsLetThroughOnlyToItsHomeHearsAQuorumThere(boolean isRefused) {
+        exchange.nodes.stream().skip(1).forEach(node -> {
+            node.refusesClients = isRefused;
+            node.says = message -> null;
+        });
         app.subscriber().subscribe(TOPIC, Start.beginning());
 
         exchange.await(publisher.send(text("first")));
