@@ -30,3 +30,8 @@ So a former reader's save either came first and is seen, or comes later and is c
 - A recovery can bring back a reader's own earlier save. Its lower number shows that, and it fences nobody.
 
 **Cost.** `resume` always writes, and the first save after it reads both tables again, since a commit may have crossed that write.
+
+## In the simulator
+
+With lone readers alone, a disabled `SaveFence` went unnoticed, since the name of the writing process fences those too. So the simulator now runs shared groups as well, whose threads take turns with it.
+Of its 12 seeds, 6 catch that planted bug as a save that undoes a reset. Six catch a subscriber that drops a silent peer after 3 s, as two owners of a partition. The check for rewinds has not been seen to fire.

@@ -11,3 +11,5 @@
 **Tests.** The script that showed it. `OffsetsAcrossGroupsTest#norDoesOneThatHasOnlyAskedForItsOffsetOrCommitsALostOneAfterwards` has the check by an epoch.
 
 **Cost.** None.
+
+**What remains.** A client that checks no epoch, and assigns itself partitions, can still be given the lost offset during such a stall. To have it wait for a quorum was not tried.
