@@ -485,6 +485,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-803](bug-gw-803.md) | GW-803: a Streams job with only encrypted topics is refused because of another job's name |
 | [bug-gw-806](bug-gw-806.md) | GW-806: an idempotent producer's new records fail at every try, if its batch begins with a record that another had logged |
 | [bug-gw-804](bug-gw-804.md) | GW-804: a password that began with a separator was logged in a plain topic |
+| [bug-kc-22](bug-kc-22.md) | KC-22: new records fail after an idempotent producer has given up on another (open) |
+| [bug-gw-901](bug-gw-901.md) | GW-901: kafkajs could not repeat a record in any topic that had ever grown |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
 
 ## Commands, governance and recovery

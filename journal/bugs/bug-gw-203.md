@@ -14,7 +14,9 @@ Two simpler fixes were rejected. To note the time of a refresh when it succeeds 
 
 A client keeps a count for five minutes, so it went on placing keys by such a one long after the cut had ended. Now a gateway that learns of a growth ends every connection on which it has given an unconfirmed count. Clients ask again then.
 
-**What is left, and why no fix is possible.** Keys that are placed during the cut go by the old count. Take two runs, in which a gateway reaches one member and no peer. In one the others are down, and nothing has grown. In the other they are cut off from it, and have added partitions. The gateway sees the same in both. In the first, P5 needs it to give the count, since no Kafka consumer reads without one. To withhold it was tried, and [stopped readers](bug-conn-402.md). A producer's request for metadata is the same as a consumer's, and the answer has no field for "possibly stale". Nor can the records be refused later: a batch does not say by which count its partition was chosen, or whether by the key at all. What remains is to let a growth wait for every gateway, so that one which is down would veto it.
+**What is left.** Keys that are placed during the cut go by the old count. Take two runs, in which a gateway reaches one member and no peer. In one the others are down, and nothing has grown. In the other they are cut off from it, and have added partitions. The gateway sees the same in both. In the first, P5 needs it to give the count, since no Kafka consumer reads without one. To withhold it was tried, and [stopped readers](bug-conn-402.md). A producer's request for metadata is the same as a consumer's, and the answer has no field for "possibly stale". So the old count itself cannot be avoided, unless a growth waits for every gateway, so that one which is down would veto it.
+
+A model that checked this argument found that it does not cover the misplaced keys. The gateway could refuse records with keys from a client that has an unconfirmed count. That has not been built. It would stop such producers in the other groups while group 0 is down. And the refusal would have to become final after a growth, because the Java client and librdkafka send a batch again to the same partition.
 
 **Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`. Its `aClientThatGotAnOldCountLosesItsConnectionOnceTheGatewayLearnsOfTheGrowth` has the last fix. What is left has a marked test in `OpenBugsTest`.
 

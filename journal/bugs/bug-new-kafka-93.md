@@ -12,6 +12,6 @@ A partitioner that goes by the key is not affected, and nor are records that dif
 
 **Test.** `MovedRetriesTest#andWithinSixTriesIfTheAppDealsAtRandom`, which is marked as expected to fail.
 
-Since the fix of [NEW-KAFKA-94](bug-new-kafka-94.md) it also follows a change of gateways, and in a topic that has grown the fourth try is refused too.
+Since the fix of [NEW-KAFKA-94](bug-new-kafka-94.md) it also follows a change of gateways, and if the topic has grown meanwhile the fourth try is refused too.
 
 **Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).

@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.tallystick.gateway.claim.Marks;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 
 /**
  * P4: where those requests with keys went whose answers may have been lost. kafkajs asks the partitioner again at each try, and one of
@@ -18,8 +20,18 @@ final class MovedKeys {
     /**
      * @param records a hash of the producer and its records with keys, whatever their partitions and timestamps
      * @param layout a hash of which of them go to which partition
+     * @param partitions how many the client knew those topics to have, together
      */
-    record Placing(long records, long layout, long atMillis) {}
+    record Placing(long records, long layout, long partitions, long atMillis) {
+        byte[] asMark() {
+            return new ByteWriter().i64(layout).i64(partitions).toArray();
+        }
+
+        /** The same records, as an earlier request's mark has them. */
+        Placing asIn(byte[] mark) {
+            return ByteReader.decode(mark, in -> new Placing(records, in.i64(), in.i64(), atMillis));
+        }
+    }
 
     private record Move(Placing from, long toLayout, long version) {}
 
@@ -35,9 +47,12 @@ final class MovedKeys {
     /**
      * Whether the same records may be logged in other partitions, unless they have come to these too often to be a retry.
      *
-     * @param version only tries with the same one count together
+     * <p>P4: after a growth a key's retry never comes round, however often it is refused. So then only tries that are unchanged count.
+     *
+     * @param partitions how many the topics have now
+     * @param version differs between two tries of kafkajs, which asks for the partitions and stamps its records anew
      */
-    boolean refuses(Placing next, long version) {
+    boolean refuses(Placing next, long partitions, long version) {
         while (!unanswered.isEmpty() && next.atMillis - unanswered.firstEntry().getValue().atMillis > idleMillis) {
             unanswered.pollFirstEntry();
         }
@@ -45,7 +60,8 @@ final class MovedKeys {
         if (earlier == null || earlier.layout == next.layout) {
             return false;
         }
-        int times = refusals.merge(new Move(earlier, next.layout, version), 1, Integer::sum);
+        int times = refusals.merge(
+                new Move(earlier, next.layout, partitions > earlier.partitions ? version : 0), 1, Integer::sum);
         if (refusals.size() > Marks.MAX_MARKS) {
             refusals.pollFirstEntry();
         }

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.UnknownServerException;
@@ -189,9 +190,20 @@ public final class MovedRetries {
                     .sum();
             long layout = hashOf(out -> out.i64(sum).u32(partition.partition()));
             keyed = keyed == null
-                    ? new MovedKeys.Placing(sum, layout, arrivedAtMillis)
-                    : new MovedKeys.Placing(keyed.records() + sum, keyed.layout() + layout, arrivedAtMillis);
+                    ? new MovedKeys.Placing(sum, layout, 0, arrivedAtMillis)
+                    : new MovedKeys.Placing(keyed.records() + sum, keyed.layout() + layout, 0, arrivedAtMillis);
             return sum;
+        }
+
+        private long partitionsWithKeys(ToIntFunction<Topic> count) {
+            var byName = new HashMap<String, Integer>();
+            topics.stream()
+                    .filter(topic -> topic.state() == Future.State.SUCCESS)
+                    .map(Future::resultNow)
+                    .forEach(topic -> byName.put(topic.name(), count.applyAsInt(topic)));
+            return topicsWithKeys.stream()
+                    .mapToLong(name -> byName.getOrDefault(name, 0))
+                    .sum();
         }
 
         private LateRequests.Arrival arrival() {
@@ -353,6 +365,11 @@ public final class MovedRetries {
             store.removeMark(last.keyed.records());
         }
         if (request.keyed != null) {
+            request.keyed = new MovedKeys.Placing(
+                    request.keyed.records(),
+                    request.keyed.layout(),
+                    request.partitionsWithKeys(partitionOrder::countAsTold),
+                    request.arrivedAtMillis);
             inheritPlacingOf(request.keyed);
         }
         if (last != null && last.isSettled && !last.hasFailed && !isLastNoted) {
@@ -364,7 +381,7 @@ public final class MovedRetries {
                         request.producerId, request.topicsWithKeys, request.keyed, partitionOrder.listings())) {
             return CompletableFuture.failedFuture(new AskedOnce());
         }
-        if (request.keyed != null && !keepsItsNumbers && movedKeys.refuses(request.keyed, versionOf(request))) {
+        if (request.keyed != null && !keepsItsNumbers && hasMovedKeys(request, request.keyed)) {
             return CompletableFuture.failedFuture(mayBeElsewhere());
         }
         boolean mayBeLate = canMove(request) && lateRequests.mayBeLate(request.arrival(), partitionOrder.listings());
@@ -428,15 +445,11 @@ public final class MovedRetries {
         return firstAtMillis != null && firstAtMillis < request.arrivedAtMillis;
     }
 
-    /**
-     * P4: after a growth a key's retry never comes round, however often it is refused. So only tries that are unchanged count. kafkajs
-     * asks for the partitions between two, and stamps them anew.
-     */
-    private long versionOf(Request request) {
-        boolean mayHaveGrown = request.topics.stream()
-                .anyMatch(topic -> topic.state() == Future.State.SUCCESS
-                        && topic.resultNow().placements().size() > 1);
-        return mayHaveGrown ? hashOf(out -> out.i64(request.keyedStamps).i64(partitionOrder.listings())) : 0;
+    private boolean hasMovedKeys(Request request, MovedKeys.Placing keyed) {
+        return movedKeys.refuses(
+                keyed,
+                request.partitionsWithKeys(Topic::partitionCount),
+                hashOf(out -> out.i64(request.keyedStamps).i64(partitionOrder.listings())));
     }
 
     private CompletableFuture<Void> setMark(Request request, Mark mark) {
@@ -453,9 +466,9 @@ public final class MovedRetries {
     }
 
     private void inheritPlacingOf(MovedKeys.Placing next) {
-        Mark mark = Mark.decode(store.mark(next.records()));
+        byte[] mark = store.mark(next.records());
         if (mark != null) {
-            movedKeys.inherit(new MovedKeys.Placing(next.records(), mark.layout, next.atMillis()));
+            movedKeys.inherit(next.asIn(mark));
         }
     }
 
@@ -472,7 +485,7 @@ public final class MovedRetries {
             return DONE;
         }
         request.sharesPlacing = movedKeys.onSent(request.keyed);
-        return store.setMarkIfPossible(request.keyed.records(), new Mark(request.keyed.layout(), 0).encode());
+        return store.setMarkIfPossible(request.keyed.records(), request.keyed.asMark());
     }
 
     private static ApiException mayBeElsewhere() {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.tallystick.ledger.governance.Topic;
 
 /**
  * The order in which one connection is told of each topic's partitions. Thread-safe.
@@ -23,6 +24,7 @@ public final class PartitionOrder {
     /** Their lists are left alone, or each turn would cost the sends with keys a try. */
     private final Set<String> topicsWithKeys = new HashSet<>();
 
+    private final Map<String, Integer> toldCounts = new HashMap<>();
     private long listings;
 
     PartitionOrder() {}
@@ -30,6 +32,11 @@ public final class PartitionOrder {
     /** How often a topic has been described to the client. */
     synchronized long listings() {
         return listings;
+    }
+
+    /** The true one, unless the client has last been told another on this connection. */
+    synchronized int countAsTold(Topic topic) {
+        return toldCounts.getOrDefault(topic.name(), topic.partitionCount());
     }
 
     synchronized void neverTurn(String topic) {
@@ -54,6 +61,9 @@ public final class PartitionOrder {
     /** Call it once for each time that the topic is described to the client. */
     public synchronized <T> List<T> tell(String topic, List<T> partitions) {
         listings++;
+        if (!partitions.isEmpty()) {
+            toldCounts.put(topic, partitions.size());
+        }
         Integer wanted = wantedTurns.remove(topic);
         if (wanted == null || partitions.isEmpty()) {
             toldTurns.remove(topic);

@@ -353,6 +353,20 @@ class KafkajsRetryTest {
         assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("pay");
     }
 
+    @Test
+    void afterAnEarlierGrowthOneThatNamesAnotherPartitionIsStillTakenAtItsFourthTry() throws IOException {
+        String topic = gatewayRig.name("private");
+        gatewayRig.client.createTopic(topic, 2).join();
+        gatewayRig.client.growTopic(topic, 7).join();
+        produceWithKeys(topic, "status", Map.of(0, 0));
+
+        for (int tries = 0; tries < 4; tries++) {
+            produceWithKeys(topic, "status", Map.of(5, 0));
+        }
+
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("status", "status");
+    }
+
     /** The first send has not had its answer, and the second has been lent its number in partition 1. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.knownbugs.KnownBug;
 
 /** Frameworks' own topics that were made before their app could read an encrypted one, and so are plain. */
 @SuppressWarnings("NullAway.Init")
@@ -60,16 +61,32 @@ class PlainCopiesTest {
     void aChangelogThatMayBeAnotherJobsStopsOnlyAJobThatWritesThere() throws Exception {
         var copy = new ProducerRecord<String, String>("billing-report-totals-changelog", "total");
         rig.client.createTopic(copy.topic(), 1).join();
-        send(new ProducerRecord<>("secrets", "secret"));
 
         askForOffsets("billing", "secrets", rig.port);
-        try (var consumer = rig.consumer("client.id=billing-global-consumer", "auto.offset.reset=earliest")) {
-            consumer.assign(Set.of(new TopicPartition("secrets", 0)));
-            GatewayRig.poll(consumer, 1);
-        }
+        readASecretAs("billing");
 
         send(copy, "client.id=billing-report-StreamThread-1-producer");
         assertThatItIsRefused(copy, "client.id=billing-StreamThread-1-producer");
+    }
+
+    @KnownBug("KC-7")
+    @Test
+    void theNextGatewayStopsItBeforeItHasFetchedAgain() throws Exception {
+        var copy = new ProducerRecord<String, String>("audit-daily-totals-changelog", "total");
+        rig.client.createTopic(copy.topic(), 1).join();
+        readASecretAs("audit");
+
+        rig.killAndRestartGateway();
+
+        assertThatItIsRefused(copy, "client.id=audit-StreamThread-1-producer");
+    }
+
+    private static void readASecretAs(String job) throws Exception {
+        send(new ProducerRecord<>("secrets", "secret"));
+        try (var consumer = rig.consumer("client.id=" + job + "-global-consumer", "auto.offset.reset=earliest")) {
+            consumer.assign(Set.of(new TopicPartition("secrets", 0)));
+            GatewayRig.poll(consumer, 1);
+        }
     }
 
     @Test

@@ -1,0 +1,9 @@
+# KC-22: new records fail after an idempotent producer has given up on another
+
+This bug is open. A model that read the documents and the code listed it.
+
+**Cause.** librdkafka joins what is left of a logged batch to new records, under a new epoch. `EarlierEpoch` refuses that batch whole.
+
+**What was weighed.** Nothing was built. A batch has one answer. To log its new rest and fail it would make an app that sends failed records again double those too. To log the rest and acknowledge it would lose records where the beginning only equals logged ones, as with an app that repeats a value under one timestamp.
+
+**Test.** `RenumberedBatchTest` has its marked test.
