@@ -146,6 +146,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-progress-6](bug-new-progress-6.md) | NEW-PROGRESS-6: on a very slow line a publisher never got a large message out |
 | [bug-new-progress-7](bug-new-progress-7.md) | NEW-PROGRESS-7: a censoring leader outlasts an ID that has under about 6 s to live |
 | [bug-new-progress-8](bug-new-progress-8.md) | NEW-PROGRESS-8: a liar can overrun its share of the disks by the locks of the last minutes |
+| [bug-new-progress-23](bug-new-progress-23.md) | NEW-PROGRESS-23: a new leader sat out a liar's turn to supply its batches, and was accused |
 | [bug-new-progress-22](bug-new-progress-22.md) | NEW-PROGRESS-22: an honest leader is accused when a follower has no room |
 | [a-checkpoint-that-no-leader-lasted-for](a-checkpoint-that-no-leader-lasted-for.md) | KB-13: liars that ended every view within 3 s kept a new topic from being placed |
 | [bug-new-progress-9](bug-new-progress-9.md) | NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5 |
