@@ -366,8 +366,8 @@ public final class CatchUp {
         Turns turn = turns.of(partition);
         boolean hasHadTurn = (turn.fetchedFrom >> peer.member & 1) != 0;
         // A new leader that sat out a liar's turn would be accused of the delay.
-boolean isUrgent = !hasHadTurn && partition.isLeader() && partition.awaitsBase() && peers.isCaughtUp();
-if (!isUrgent && env.since(turn.reservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
+        boolean isUrgent = !hasHadTurn && partition.isLeader() && partition.awaitsBase() && peers.isCaughtUp();
+        if (!isUrgent && env.since(turn.reservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
             return false;
         }
         int tried = turn.fetchedFrom | 1 << peer.member;
