@@ -276,4 +276,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-both-upgrades-under-load](testing-both-upgrades-under-load.md) | The upgrades from both earlier releases to 7e97db113, with five finds. |
 | [what-the-tools-answer-in-doubt](what-the-tools-answer-in-doubt.md) | What each command, metric and answer of the gateway said at 7e97db113 when it could not know. |
 | [the-promise-check-with-seven-again](the-promise-check-with-seven-again.md) | The stories that had passed only with four members, and those that had been eased. |
+| [testing-leader-epochs](testing-leader-epochs.md) | The fixes of the gateway and of positions at 17dabbfb3, with six finds. |
+| [testing-monotonic-ageing](testing-monotonic-ageing.md) | The fixes of trims and cold history at 17dabbfb3, with two finds. |
 | [showing-the-open-bugs](showing-the-open-bugs.md) | Tests for open bugs, of which most had only been read, and one that did not repeat. |

@@ -1,1 +1,26 @@
 # The promise check with seven members, again
+
+Eight stories had last passed only with four members (REV-3), and three had been [eased](bugs/bug-rev-9.md). In `governs`, the lie `smuggle` had never fired (KB-29).
+Each run below had 8 cores of a busy machine. The model that ran them had made the changes to those stories.
+
+| Story | Members | Seed | Commit | Acknowledged | Longest wait | Verdict |
+|---|---|---|---|---|---|---|
+| `waves` | 7 | 90142 | f341a8261 | 444,673 | 13.2 s | It held. This seed had failed with `P8_STALL` (KB-16). |
+| `sharing` | 7 | 55001 | f341a8261 | 75,922 | 12.2 s | It held. |
+| `cluster` | 7 | 55002 | f341a8261 | 65,984 | 7.0 s | It held. |
+| `cold` | 7 | 55003 | f341a8261 | 196,719 | 11.6 s | It held. |
+| `growth` | 7 | 55004 | f341a8261 | 61,681 | 8.4 s | It held. |
+| `sealed` | 7 | 55005 | f341a8261 | 87,525 | 28.0 s | It held. |
+| `bulk` | 4 | 55010 | f920ed1b4 | 4,911 | 0.8 s | K15 broke, after the client's own timeout. |
+| `bulk`, with a timeout beyond the stalls' sum | 4 | 55010 | bb189b211 | 5,114 | 0.8 s | It held. |
+| `rekey` | 4 | 55012 | f920ed1b4 | 43,252 | 5.2 s | It held. |
+| `governs` | 7 | 55011 | f920ed1b4 | 96,860 | 15.0 s | It failed, because it now demands that `smuggle` fires. |
+| `governs` | 7 | 55011 | bb189b211 | | | It held, and `smuggle` fired 44 times. |
+
+A liar can smuggle only a slice that it was offered, into a batch of rightful messages that it leads. So `governs` now has rightful publishers in the closed topics, and a barred one for each partition.
+
+`combined` with seven and the stricter `backlog` have not been run.
+
+## Seeds
+
+On 7e97db113, 399 of the 400 mixed seeds from 52001000 passed. Seed 52001161 was [NEW-CORE-91](bugs/bug-new-core-91.md).

@@ -584,6 +584,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ci-201](bug-ci-201.md) | CI-201: a member whose node was away got a burst at each other node |
 | [bug-rev-8](bug-rev-8.md) | REV-8: a wiped member that never rejoined could pass the simulator |
 | [bug-rev-9](bug-rev-9.md) | REV-9: five fault tests were eased after they failed |
+| [bug-gw-801](bug-gw-801.md) | GW-801: a group of nodes that was down held up a plain Java producer in the others |
 | [bug-rev-11](bug-rev-11.md) | REV-11: the promise check ignored a last reader that had died |
 | [bug-ci-203](bug-ci-203.md) | CI-203: a test's bare client waited for ever at a node that had stepped down |
 | [bug-ci-205](bug-ci-205.md) | CI-205: a test waited for a resume point that the node had already stored |

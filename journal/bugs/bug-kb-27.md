@@ -8,6 +8,6 @@
 |---|---|---|
 | `abandoned-batches-kept`, `no-checkpoint-goes-unpunished`, `sequences-lost-at-a-trim-point`, `tags-in-a-checked-topic` | The seeds that caught them mean something else now. | A story that already existed, which each file names. |
 | `accusation-taken-on-trust` | The same, and no story looked at what honest nodes repeat. | `ShunningTest#aDistantLeaderKeepsItsPartitionsThoughTwoLiarsAccuseIt`, which now does. |
-| `survey-outlives-its-key` | Seed 88 failed without it too. That was NEW-CORE-91, and the seed passes with that fix alone. | The seeds. |
+| `survey-outlives-its-key` | Seed 88 failed without it too. That was NEW-CORE-91, and the seed passes with that fix alone. | Seed 340, with that fix. |
 
 Each of the five stories was seen to fail on its bug.
