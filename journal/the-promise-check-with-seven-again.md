@@ -15,7 +15,7 @@ Each run below had 8 cores of a busy machine. The model that ran them had made t
 | `bulk`, with a timeout beyond the stalls' sum | 4 | 55010 | bb189b211 | 5,114 | 0.8 s | It held. |
 | `rekey` | 4 | 55012 | f920ed1b4 | 43,252 | 5.2 s | It held. |
 | `governs` | 7 | 55011 | f920ed1b4 | 96,860 | 15.0 s | It failed, because it now demands that `smuggle` fires. |
-| `governs` | 7 | 55011 | bb189b211 | | | It held, and `smuggle` fired 44 times. |
+| `governs` | 7 | 55011 | bb189b211 | 138,477 | 26.8 s | It held, and `smuggle` fired 44 times. |
 
 A liar can smuggle only a slice that it was offered, into a batch of rightful messages that it leads. So `governs` now has rightful publishers in the closed topics, and a barred one for each partition.
 

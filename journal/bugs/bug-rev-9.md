@@ -4,11 +4,11 @@
 
 | Test | What it no longer checked | What it checks now |
 |---|---|---|
-| The story `bulk` | The order of a Java producer without idempotence, with many requests under way, through stalls of 9 and 12 s. | It has those stalls again, and a timeout that outlasts their sum. |
+| The story `bulk` | The order of a Java producer without idempotence, with many requests under way, through stalls of 9 and 12 s. | It has those stalls again, and that producer has a timeout that outlasts their sum. |
 | `UnknownLevelTest` | Any node but the first that stops. | Nodes stop until no quorum is left. Each either stops with its code and its reason, or is still at the level that it knows. The last two may never see the certificate, so the first version was wrong to expect all to stop. |
 | The story `rekey` | A wrong refusal of a group, since it confirmed the offsets after every one. | Routine changes of keys use `--replaced`, and each leak excuses one refusal. |
 | The story `backlog` | How many Kafka records fail after a recovery. | None may fail. |
-| `cuts.js` | A gateway that is slow to answer after a cut. | It counts the cuts after which nothing is acknowledged for 2 s, and fails at six. The first version failed at six in a row, when a send had used up its tries. |
+| `cuts.js` | A gateway that is slow to answer after a cut. | It counts the cuts after which nothing is acknowledged for 2 s, and fails at six, or at one send that outlasts six cuts and its pauses. It fails if each connection's first batch is delayed by 2.2 s. The first version failed at six in a row, when a send had used up its tries. |
 
 **The bug behind `bulk`.** After 5 s without a quorum the gateway refused batches, and Kafka's Java client sends refused batches again in reverse. On real processes, a stall of 12 s logged the records 2, 1 and 0 in that order, though the producer's timeout was 100 s.
 

@@ -54,7 +54,7 @@ class KafkajsThroughFaultsTest {
     void norDoesOneWhenAllConnectionsAreCutAgainAndAgain() {
         assertThat(play("cuts.js", "plain"))
                 .hasSize(2)
-                .allMatch(line -> line.contains(FLAWLESS) && line.matches(".* silences: [0-5]"));
+                .allMatch(line -> line.contains(FLAWLESS) && line.matches(".* late: 0, silences: [0-5]"));
     }
 
     /** The guide names the two doubles as exceptions. Kafka's own broker has them too. */
