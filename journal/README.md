@@ -278,4 +278,5 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-promise-check-with-seven-again](the-promise-check-with-seven-again.md) | The stories that had passed only with four members, and those that had been eased. |
 | [testing-leader-epochs](testing-leader-epochs.md) | The fixes of the gateway and of positions at 17dabbfb3, with six finds. |
 | [testing-monotonic-ageing](testing-monotonic-ageing.md) | The fixes of trims and cold history at 17dabbfb3, with two finds. |
+| [testing-two-recoveries](testing-two-recoveries.md) | The fixes of recoveries and governance from 981ad6b39 on, with four finds. |
 | [showing-the-open-bugs](showing-the-open-bugs.md) | Tests for open bugs, of which most had only been read, and one that did not repeat. |

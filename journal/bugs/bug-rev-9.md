@@ -10,6 +10,8 @@
 | The story `backlog` | How many Kafka records fail after a recovery. | None may fail. |
 | `cuts.js` | A gateway that is slow to answer after a cut. | It counts the cuts after which nothing is acknowledged for 2 s, and fails at six, or at one send that outlasts six cuts and its pauses. It fails if each connection's first batch is delayed by 2.2 s. The first version failed at six in a row, when a send had used up its tries. |
 
+The new count of `cuts.js` was 0 in two full checks. It was 8 once, and so failed, when it ran beside a full check and several builds, at a fifth of its usual rate of sends.
+
 **The bug behind `bulk`.** After 5 s without a quorum the gateway refused batches, and Kafka's Java client sends refused batches again in reverse. On real processes, a stall of 12 s logged the records 2, 1 and 0 in that order, though the producer's timeout was 100 s.
 
 **Fix.** Such a producer's batch waits for a quorum until its own request times out. It is still not sent meanwhile, so an outage makes no copies.
