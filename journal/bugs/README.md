@@ -585,6 +585,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-8](bug-rev-8.md) | REV-8: a wiped member that never rejoined could pass the simulator |
 | [bug-rev-9](bug-rev-9.md) | REV-9: five fault tests were eased after they failed |
 | [bug-gw-801](bug-gw-801.md) | GW-801: a group of nodes that was down held up a plain Java producer in the others |
+| [bug-core-802](bug-core-802.md) | CORE-802: An empty node can still be fed a lost branch, because it counts itself |
+| [bug-core-801](bug-core-801.md) | CORE-801: After one change of an authority key, a second recovery passes off lost messages as kept |
 | [bug-rev-11](bug-rev-11.md) | REV-11: the promise check ignored a last reader that had died |
 | [bug-ci-203](bug-ci-203.md) | CI-203: a test's bare client waited for ever at a node that had stepped down |
 | [bug-ci-205](bug-ci-205.md) | CI-205: a test waited for a resume point that the node had already stored |
