@@ -19,4 +19,6 @@ With two such nodes of four, `tally status` says `HALTED`, but also "4 of 4 memb
 **Fix.** A node that has stepped down says that it votes only while its disk takes batches and no quorum misses it. `tally status` then shows `SLOWLY`, and never the `yes` that lets the next member stop.
 Nor does any node count as voting once a sync has waited 5 s, and `tally status` names it. The nodes already reported that wait.
 
+**What remains.** A node that has nothing to write has no sync that waits. With the script's load left out, `tally status` still showed `yes` 14 s after the disk had hung. A periodic probe of the disk has not been tried.
+
 **Test.** `LeaderHealthTest#butNotOfOneWhoseDiskStillTakesNothing` and `GroupHealthTest#aNodeWhoseSyncHangsDoesNotVoteThoughItIsCurrent`.

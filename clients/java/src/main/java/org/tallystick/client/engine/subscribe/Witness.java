@@ -2,6 +2,7 @@ package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.ROUND_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -128,7 +129,10 @@ final class Witness {
         isAsking = !ahead.isEmpty() && race == null;
         if (isAsking) {
             route.probe(Long.MIN_VALUE);
-            scheduler.alarm(this::askForProof).setIn(route.isSilent() ? 0 : route.delay.pongMicros());
+            // A round, this wait and the patience would together leave a withheld batch no slack within a second.
+            boolean hasPaused = scheduler.now() - fetcher.deliveredAtMicros() >= ROUND_MICROS / 2
+                    && scheduler.now() - fetcher.deliveredAtMicros() <= 2 * ROUND_MICROS;
+            scheduler.alarm(this::askForProof).setIn(route.isSilent() || hasPaused ? 0 : route.delay.pongMicros());
         } else if (ahead.isEmpty() && answer != null) {
             route.delay.onTimely(scheduler.now() - askedAtMicros);
         }
