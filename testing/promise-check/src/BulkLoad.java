@@ -34,7 +34,8 @@ public final class BulkLoad {
                 Map.entry("bootstrap.servers", GATEWAY),
                 Map.entry("enable.idempotence", false),
                 Map.entry("max.in.flight.requests.per.connection", run.number("flights", 1)),
-                // One of many requests may wait through every stall. Together they last 27 s, and the promise ends with a timeout.
+                // One of many requests may wait through every stall. Together they last 27 s, and the promise ends with
+                // a timeout.
                 Map.entry("request.timeout.ms", run.number("flights", 1) == 1 ? 30_000 : 60_000),
                 Map.entry("batch.size", 500_000),
                 Map.entry("compression.type", who % 3 == 0 ? "lz4" : "none"),
