@@ -279,4 +279,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-leader-epochs](testing-leader-epochs.md) | The fixes of the gateway and of positions at 17dabbfb3, with six finds. |
 | [testing-monotonic-ageing](testing-monotonic-ageing.md) | The fixes of trims and cold history at 17dabbfb3, with two finds. |
 | [testing-two-recoveries](testing-two-recoveries.md) | The fixes of recoveries and governance from 981ad6b39 on, with four finds. |
+| [testing-confirmed-topics](testing-confirmed-topics.md) | The fixes of the client and of cold history at c04e0cbf7, with one find. |
+| [testing-the-registers-room](testing-the-registers-room.md) | The fixes of registers and of the gateway at a5155cbe7, with two finds. |
 | [showing-the-open-bugs](showing-the-open-bugs.md) | Tests for open bugs, of which most had only been read, and one that did not repeat. |

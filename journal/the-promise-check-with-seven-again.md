@@ -19,8 +19,13 @@ Each run below had 8 cores of a busy machine. The model that ran them had made t
 
 A liar can smuggle only a slice that it was offered, into a batch of rightful messages that it leads. So `governs` now has rightful publishers in the closed topics, and a barred one for each partition.
 
-`combined` with seven and the stricter `backlog` have not been run.
+`rolling` and `combined` with seven, `starve` and the stricter `backlog` have not been run.
 
 ## Seeds
 
 On 7e97db113, 399 of the 400 mixed seeds from 52001000 passed. Seed 52001161 was [NEW-CORE-91](bugs/bug-new-core-91.md).
+
+## The known bugs' scripts
+
+On bb189b211, 51 of them ran on crowded cores, without their controls, and 49 found the product right. They were most of those from CORE-201 to OUT-2, in the order of their folders.
+LIB-202 showed its open bug. CORE-205 showed its bug too, and then passed with its control on cores of its own, so its fix does not hold on every machine.

@@ -11,3 +11,5 @@
 | `survey-outlives-its-key` | Seed 88 failed without it too. That was NEW-CORE-91, and the seed passes with that fix alone. | Seed 340, with that fix. |
 
 Each of the five stories was seen to fail on its bug.
+
+Since records age by monotonic clocks, `stated-time-unchecked` and `voter-never-wary` get through. That is open.
