@@ -15,6 +15,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.tallystick.knownbugs.KnownBug;
 
 /** Records that the gateway must not log as they are. */
 class RefusedRecordsTest extends GatewayStory {
@@ -88,6 +89,13 @@ class RefusedRecordsTest extends GatewayStory {
                         setting("key.converter", "org.apache.kafka.connect.json.JsonConverter"),
                         setting("connection.password", "")))
                 .allMatch(settings -> produce(gateway, plainBatch(settings)) == Errors.NONE);
+    }
+
+    @Test
+    @KnownBug("CONN-305")
+    void soDoesOneUnderAnUnusualName() {
+        assertThat(produce(startWithACompactedTopic(), plainBatch(setting("db.kennwort", "hunter2"))))
+                .isEqualTo(Errors.POLICY_VIOLATION);
     }
 
     private static String setting(String name, String value) {

@@ -323,16 +323,25 @@ class ResumedOffsetsTest {
     /** The client IDs are those of MirrorMaker 4.4, which copies no offset for a group that is far behind. */
     @Test
     void aGroupThatMirrorMakerHasMovedReadsTheCopiesFromTheirStart() throws Exception {
+        assertThatAMovedGroupStartsAtTheCopies(
+                "connector-producer-MirrorSourceConnector-0",
+                "customs->exchange|MirrorCheckpointConnector-0|checkpoint-target-admin");
+    }
+
+    @KnownBug("KC-1")
+    @Test
+    void alsoIfItsClientsHaveOtherNames() throws Exception {
+        assertThatAMovedGroupStartsAtTheCopies("copier", "mover");
+    }
+
+    private void assertThatAMovedGroupStartsAtTheCopies(String producerId, String adminId) throws Exception {
         var notCopied = new TopicPartition("native", 0);
         client.createTopic(ORDERS.topic(), 1).join();
         client.createTopic(notCopied.topic(), 1).join();
         try (var _ = gatewayOf(profile);
-                var copier = new KafkaProducer<>(
-                        settingsOf("connector-producer-MirrorSourceConnector-0"),
-                        new StringSerializer(),
-                        new StringSerializer());
-                var admin = Admin.create(
-                        settingsOf("customs->exchange|MirrorCheckpointConnector-0|checkpoint-target-admin"))) {
+                var copier =
+                        new KafkaProducer<>(settingsOf(producerId), new StringSerializer(), new StringSerializer());
+                var admin = Admin.create(settingsOf(adminId))) {
             copier.send(new ProducerRecord<>(ORDERS.topic(), "unread")).get();
             assertThat(resumedOffset(ORDERS))
                     .as("of a group that the old cluster does not have")
