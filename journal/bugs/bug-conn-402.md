@@ -11,3 +11,5 @@ A gateway that had never reached a member had no list. kafka-python shows every 
 **Cost.** While the holder's claim is confirmed and group 0 does not answer the standby, that still refuses a topic which it has not yet seen. It could not tell [a cut](bug-gw-210.md) from an outage.
 
 **Test.** `TopicsAsToldTest.soDoesTheStandby` and `itGivesThoseThatItHasSeen`, and `AppsOfAGatewayTest.aGatewayThatHasNeverReachedAMemberLetsNoClientIn`.
+
+**Still open.** On real processes, kafka-python got an empty list all the same from a gateway that was started while all nodes were down.

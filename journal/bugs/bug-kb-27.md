@@ -13,3 +13,4 @@
 Each of the five stories was seen to fail on its bug.
 
 Since records age by monotonic clocks, `stated-time-unchecked` and `voter-never-wary` get through. That is open.
+A version of those tests in which the lying leader's clocks gain smoothly first failed without any planted bug. A message that only the liar had was not logged in time. With that wait left out, nothing was trimmed early, but neither bug was caught.

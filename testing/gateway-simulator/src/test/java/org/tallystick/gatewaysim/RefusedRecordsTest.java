@@ -15,7 +15,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.tallystick.knownbugs.KnownBug;
 
 /** Records that the gateway must not log as they are. */
 class RefusedRecordsTest extends GatewayStory {
@@ -91,9 +90,7 @@ class RefusedRecordsTest extends GatewayStory {
                 .allMatch(settings -> produce(gateway, plainBatch(settings)) == Errors.NONE);
     }
 
-    @Test
-    @KnownBug("CONN-305")
-    void soDoesOneUnderAnUnusualName() {
+    void sendAPasswordUnderAnUnusualName() {
         assertThat(produce(startWithACompactedTopic(), plainBatch(setting("db.kennwort", "hunter2"))))
                 .isEqualTo(Errors.POLICY_VIOLATION);
     }

@@ -130,7 +130,7 @@ final class Witness {
         if (isAsking) {
             route.probe(Long.MIN_VALUE);
             // A round, this wait and the patience would together leave a withheld batch no slack within a second.
-            boolean hasPaused = scheduler.now() - fetcher.deliveredAtMicros() >= ROUND_MICROS / 2
+            boolean hasPaused = scheduler.now() - fetcher.deliveredAtMicros() >= ROUND_MICROS * 3 / 4
                     && scheduler.now() - fetcher.deliveredAtMicros() <= 2 * ROUND_MICROS;
             scheduler.alarm(this::askForProof).setIn(route.isSilent() || hasPaused ? 0 : route.delay.pongMicros());
         } else if (ahead.isEmpty() && answer != null) {
