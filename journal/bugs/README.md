@@ -586,6 +586,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-8](bug-rev-8.md) | REV-8: a wiped member that never rejoined could pass the simulator |
 | [bug-rev-9](bug-rev-9.md) | REV-9: five fault tests were eased after they failed |
 | [bug-gw-801](bug-gw-801.md) | GW-801: a group of nodes that was down held up a plain Java producer in the others |
+| [bug-gw-903](bug-gw-903.md) | GW-903: a Kafka client did not go on while the holding gateway was cut off |
 | [bug-core-802](bug-core-802.md) | CORE-802: An empty node can still be fed a lost branch, because it counts itself |
 | [bug-core-801](bug-core-801.md) | CORE-801: After one change of an authority key, a second recovery passes off lost messages as kept |
 | [bug-rev-11](bug-rev-11.md) | REV-11: the promise check ignored a last reader that had died |
