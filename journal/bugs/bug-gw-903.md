@@ -2,6 +2,6 @@
 
 **Found by** the full checks. `LibrariesThroughFaultsTest#whenGatewaysWithLoginsAreCutOff` failed in one of three, on fde5c8c92.
 
-**How it showed.** One client never read the record that it was to send and read while the holder was cut off from the members.
+**How it showed.** During the takeover, the kafkajs consumer ended for good with "Failed to find group coordinator", an error that it does not retry.
 
-**Cause.** It is not known. The test is unchanged, and has no mark, because it does not fail every time.
+**Cause.** Why no gateway named a coordinator just then is not known. The test is unchanged, and has no mark, because it does not fail every time.
