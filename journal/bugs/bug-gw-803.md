@@ -12,6 +12,6 @@
 
 **Fix.** A job is refused its offsets only for a name that no longer job's name explains. Besides, a Streams process that has fetched from an encrypted topic may not write to any plain changelog or repartition topic. That covers global tables too.
 
-**Cost.** The second rule is in memory. If a takeover falls between a job's very first secret and its copy, and the store's name has a hyphen, that copy can be logged before the job has fetched again.
+**Cost.** The second rule was at first kept in memory, so a takeover could let a copy through. [It is now stored](bug-kc-7.md).
 
 **Test.** `PlainCopiesTest.aChangelogThatMayBeAnotherJobsStopsOnlyAJobThatWritesThere`.

@@ -119,9 +119,6 @@ final class RequestRouter implements RequestHandler {
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
         String clientId = Objects.requireNonNullElse(header.clientId(), "");
-        if (request instanceof FetchRequest fetch) {
-            PlainCopies.onFetch(fetch, clientId, app);
-        }
         return switch (request) {
             case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
             case FetchRequest _, ListOffsetsRequest _, OffsetsForLeaderEpochRequest _
@@ -137,7 +134,10 @@ final class RequestRouter implements RequestHandler {
             case OffsetFetchRequest offsets
             when PlainCopies.wouldBeMadeBy(offsets, clientId, app) ->
                 CompletableFuture.failedFuture(Errors.GROUP_AUTHORIZATION_FAILED.exception());
-            case FetchRequest fetch -> fetchHandler.answer(fetch, software);
+            case FetchRequest fetch ->
+                fetchHandler
+                        .answer(fetch, software)
+                        .thenCompose(answer -> shared.produce.secretReaders().note(answer, clientId));
             case OffsetsForLeaderEpochRequest epochs -> LeaderEpochs.answer(app, waits, thread, epochs);
             case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets, software);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);

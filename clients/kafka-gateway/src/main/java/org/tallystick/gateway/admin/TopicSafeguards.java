@@ -57,7 +57,7 @@ final class TopicSafeguards {
             if (all.possiblyStale()) {
                 throw KafkaErrors.timedOut();
             }
-            if (all.topics().stream().noneMatch(topic -> topic.isEncrypted() && app.lists(topic))) {
+            if (all.topics().stream().noneMatch(app::readsSecretsIn)) {
                 return command;
             }
             AppSet readers = command.readers();

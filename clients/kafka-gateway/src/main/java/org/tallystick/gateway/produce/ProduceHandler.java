@@ -78,6 +78,7 @@ public final class ProduceHandler {
     private final Duration producerIdle;
     private final LateRequests lateRequests = new LateRequests();
     private final MovedKeys movedKeys;
+    private final SecretReaders secretReaders;
 
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread, Duration producerIdle) {
@@ -90,6 +91,11 @@ public final class ProduceHandler {
         this.thread = thread;
         this.producerIdle = producerIdle;
         this.movedKeys = new MovedKeys(producerIdle);
+        this.secretReaders = new SecretReaders(app, claim);
+    }
+
+    public SecretReaders secretReaders() {
+        return secretReaders;
     }
 
     /** @param itsThread the connection's */
@@ -311,10 +317,10 @@ public final class ProduceHandler {
         }
         CompletableFuture<Topic> found = app.partition(topic, index, Right.PUBLISH)
                 .thenCompose(_ -> app.topic(topic))
-                .thenApply(its -> {
+                .thenCompose(its -> {
                     ConnectorSettings.requireSafe(batch.contents(), its, app.policy());
                     PlainCopies.requireNoneIn(batch.contents(), its, call.clientId, app);
-                    return its;
+                    return secretReaders.requireNoCopyInto(its, call.clientId).thenApply(_ -> its);
                 });
         return call.deadline.isNever()
                 ? found

@@ -6,9 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Predicate;
-import org.apache.kafka.common.cache.Cache;
-import org.apache.kafka.common.cache.LRUCache;
-import org.apache.kafka.common.cache.SynchronizedCache;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -41,9 +38,6 @@ public final class GatewayApp {
 
     /** The common names whose refusal is in the gateway's log. */
     private final Set<String> reported = ConcurrentHashMap.newKeySet();
-
-    /** The latest Streams processes that have fetched from an encrypted topic, for {@link PlainCopies}. */
-    final Cache<String, Boolean> readersOfSecrets = new SynchronizedCache<>(new LRUCache<>(1024));
 
     private final KnownTopics topics;
     private final LastRecoveries recoveries = new LastRecoveries(this);
@@ -187,6 +181,11 @@ public final class GatewayApp {
     /** Without that it opens no encrypted record. */
     public boolean hasItsMembersSecret() {
         return hasItsMembersSecret;
+    }
+
+    /** Whether it can open records there that must not be copied into a plain topic. */
+    public boolean readsSecretsIn(Topic topic) {
+        return hasItsMembersSecret && topic.isEncrypted() && lists(topic);
     }
 
     public String member() {

@@ -79,6 +79,10 @@ public final class KnownTopics {
         return lastSeen.byName.values().stream().filter(isWanted).toList();
     }
 
+    boolean hasSeenTheList() {
+        return lastSeen.head != null;
+    }
+
     @Nullable
     Topic lastSeen(String name) {
         return byName.getOrDefault(name, lastSeen.byName.get(name));

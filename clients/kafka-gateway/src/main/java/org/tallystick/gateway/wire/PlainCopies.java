@@ -6,8 +6,9 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
-import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
@@ -44,7 +45,9 @@ public final class PlainCopies {
 
     /** Whether a Streams job with such a topic is about to read an encrypted one. Its group has its name, and first asks for its offsets. */
     public static boolean wouldBeMadeBy(OffsetFetchRequest request, String clientId, GatewayApp app) {
-        return clientId.contains("-StreamThread-") && request.groups().stream().anyMatch(job -> wouldCopy(job, app));
+        return clientId.contains("-StreamThread-")
+                && app.topics().hasSeenTheList()
+                && request.groups().stream().anyMatch(job -> wouldCopy(job, app));
     }
 
     private static boolean wouldCopy(OffsetFetchRequestGroup job, GatewayApp app) {
@@ -63,12 +66,25 @@ public final class PlainCopies {
         return !copies.isEmpty();
     }
 
-    /** Notes a Streams process that reads an encrypted topic. */
-    public static void onFetch(FetchRequest request, String clientId, GatewayApp app) {
+    /** The Streams process of this client, if the answer holds records of an encrypted topic. */
+    public static Optional<String> processGivenSecretsBy(FetchResponseData answer, String clientId, GatewayApp app) {
+        return processOf(clientId, app)
+                .filter(_ -> answer.responses().stream()
+                        .filter(topic ->
+                                topic.partitions().stream().anyMatch(part -> FetchResponse.recordsSize(part) > 0))
+                        .anyMatch(topic -> isSecret(topic.topic(), app)));
+    }
+
+    /** The Streams process of this client, if the topic is a job's own, and plain. */
+    public static Optional<String> processThatExposesItsStateIn(Topic topic, String clientId, GatewayApp app) {
+        return processOf(clientId, app)
+                .filter(_ -> isExposed(topic, app)
+                        && OF_ANY_JOB.matcher(topic.name()).matches());
+    }
+
+    private static Optional<String> processOf(String clientId, GatewayApp app) {
         Matcher client = STREAMS_CLIENT.matcher(clientId);
-        if (client.matches() && request.data().topics().stream().anyMatch(source -> isSecret(source.topic(), app))) {
-            app.readersOfSecrets.put(client.group(1), true);
-        }
+        return app.hasItsMembersSecret() && client.matches() ? Optional.of(client.group(1)) : Optional.empty();
     }
 
     /** @throws PolicyViolationException if the topic is plain, and one of them may be a framework's copy of an encrypted record */
@@ -76,19 +92,13 @@ public final class PlainCopies {
         if (!isExposed(topic, app)) {
             return;
         }
-        Matcher client = STREAMS_CLIENT.matcher(clientId);
-        if (client.matches()
-                && app.readersOfSecrets.get(client.group(1)) != null
-                && OF_ANY_JOB.matcher(topic.name()).matches()) {
-            throw new PolicyViolationException(reasonAgainst(topic));
-        }
         Matcher derived = OF_SPRING.matcher(topic.name());
         boolean isSecretUnlessItSays = clientId.startsWith(CONNECTS_DEAD_LETTERS)
-                ? !app.topics().lastSeen(source -> isSecret(source.name(), app)).isEmpty()
+                ? mayReadSecrets(app)
                 : derived.matches() && isSecret(derived.group(1), app);
         for (Content record : records) {
             if (originOf(record).map(origin -> isSecret(origin, app)).orElse(isSecretUnlessItSays)) {
-                throw new PolicyViolationException(reasonAgainst(topic));
+                throw refusalOf(topic);
             }
         }
     }
@@ -105,11 +115,30 @@ public final class PlainCopies {
 
     private static boolean isSecret(String name, GatewayApp app) {
         Topic topic = app.topics().lastSeen(name);
-        return topic != null && topic.isEncrypted() && app.hasItsMembersSecret() && app.lists(topic);
+        if (topic == null) {
+            requireTheListOfTopics(app);
+        }
+        return topic != null && app.readsSecretsIn(topic);
+    }
+
+    private static boolean mayReadSecrets(GatewayApp app) {
+        requireTheListOfTopics(app);
+        return !app.topics().lastSeen(app::readsSecretsIn).isEmpty();
+    }
+
+    /** A gateway that has just started would otherwise take every topic for plain. */
+    private static void requireTheListOfTopics(GatewayApp app) {
+        if (app.hasItsMembersSecret() && !app.topics().hasSeenTheList()) {
+            throw KafkaErrors.timedOut();
+        }
     }
 
     private static boolean isExposed(Topic topic, GatewayApp app) {
         return app.policy().keepsSecretsFrom(topic) && app.allows(topic, Right.PUBLISH);
+    }
+
+    public static PolicyViolationException refusalOf(Topic topic) {
+        return new PolicyViolationException(reasonAgainst(topic));
     }
 
     private static String reasonAgainst(Topic topic) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallystick.knownbugs.KnownBug;
 
 /** Frameworks' own topics that were made before their app could read an encrypted one, and so are plain. */
 @SuppressWarnings("NullAway.Init")
@@ -69,7 +68,6 @@ class PlainCopiesTest {
         assertThatItIsRefused(copy, "client.id=billing-StreamThread-1-producer");
     }
 
-    @KnownBug("KC-7")
     @Test
     void theNextGatewayStopsItBeforeItHasFetchedAgain() throws Exception {
         var copy = new ProducerRecord<String, String>("audit-daily-totals-changelog", "total");
@@ -79,6 +77,7 @@ class PlainCopiesTest {
         rig.killAndRestartGateway();
 
         assertThatItIsRefused(copy, "client.id=audit-StreamThread-1-producer");
+        send(copy, "client.id=audit-daily-StreamThread-1-producer");
     }
 
     private static void readASecretAs(String job) throws Exception {
