@@ -1,7 +1,19 @@
-# GW-903: a Kafka client did not go on while the holding gateway was cut off (open)
+# GW-903: a Kafka client did not go on while the holding gateway was cut off
 
 **Found by** the full checks. `LibrariesThroughFaultsTest#whenGatewaysWithLoginsAreCutOff` failed in one of three, on fde5c8c92.
 
-**How it showed.** During the takeover, the kafkajs consumer ended for good with "Failed to find group coordinator", an error that it does not retry.
+**How it showed.** During the takeover, the kafkajs consumer ended for good with "Failed to find group coordinator", 3 ms after a heartbeat had been answered with `NOT_COORDINATOR`.
 
-**Cause.** Why no gateway named a coordinator just then is not known. The test is unchanged, and has no mark, because it does not fail every time.
+**Cause.** kafkajs asks each of its brokers once for the coordinator, takes any failure for a refusal, and does not restart after that error. It is shown one broker.
+So it stops whenever its connection ends while that question is open. The gateway brought that about in two ways.
+
+1. For aiokafka's sake, it hung up right after each `NOT_COORDINATOR` to a client without a name (73dec53da). kafkajs asks for the coordinator at once, and raced the end of the connection.
+2. A gateway that has lost its claim answers waiting heartbeats with `NOT_COORDINATOR`, and closed the connection at the next request, whatever it was.
+
+The output does not say which of the two it was. The first guess, that no gateway had a coordinator to name, was wrong: the search always names one.
+
+**Fix.** `RequestRouter` answers that question in every state. It hangs up on a client that is turned away twice without having asked, as aiokafka is, and then in place of the second answer.
+
+**Tests.** `SearchForTheCoordinatorTest` has a case for each way, and both failed without the fix. `LibrariesThroughFaultsTest` is unchanged.
+
+**What it leaves.** A gateway that dies while it holds that question still stops the consumer. The cause is that of [GW-402](bug-gw-402.md), kafkajs's single broker, and the known issues list it there.

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.NotCoordinatorException;
@@ -83,6 +84,9 @@ final class RequestRouter implements RequestHandler {
     private boolean hasAnswered;
     private boolean hasJoined;
 
+    /** The client has been told that this is not its coordinator, and has not since asked here who is. */
+    private final AtomicBoolean wasTurnedAway = new AtomicBoolean();
+
     /** Waits while the client has counts of partitions that no quorum has confirmed. */
     private final AtomicReference<Future<?>> unconfirmedCounts = new AtomicReference<>(new CompletableFuture<>());
 
@@ -110,6 +114,11 @@ final class RequestRouter implements RequestHandler {
     @Override
     public CompletableFuture<? extends ApiMessage> answer(
             RequestHeader header, AbstractRequest request, ClientSoftware software, long beganAtNanos) {
+        if (request instanceof FindCoordinatorRequest find) {
+            // P8: this is answered in every state, because a kafkajs consumer stops for good if it is not.
+            wasTurnedAway.set(false);
+            return clusterFor(software, request).thenApply(shown -> shown.coordinator(find));
+        }
         ServedElsewhereException end = shared.claim.lost().getNow(null);
         if (end != null) {
             // That closes the connection, and the client looks for another gateway.
@@ -143,8 +152,6 @@ final class RequestRouter implements RequestHandler {
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> describeTopics(metadata, software);
             case DescribeClusterRequest _ -> clusterFor(software, request).thenApply(shown -> shown.describe(app));
-            case FindCoordinatorRequest find ->
-                clusterFor(software, request).thenApply(shown -> shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), clientId, create);
             case CreatePartitionsRequest grow -> PartitionAdmin.grow(app, grow);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
@@ -267,12 +274,14 @@ final class RequestRouter implements RequestHandler {
         return namesTopics ? peers.others() : peers.listed();
     }
 
-    /** P8: to a client without a name every coordinator is broker 0, and aiokafka keeps its connection to that when the address changes. */
+    /**
+     * P8: to a client without a name every coordinator is broker 0, and aiokafka keeps its connection to that when the address changes.
+     * The connection never ends just after such an answer, at which kafkajs asks on it for the coordinator.
+     */
     private void hangUpIfMisdirected(ClientSoftware software, @Nullable Throwable error) {
-        if (software == ClientSoftware.UNNAMED
-                && error != null
-                && KafkaErrors.causeOf(error) instanceof NotCoordinatorException) {
-            inflow.hangUp();
+        boolean isTurnedAway = error != null && KafkaErrors.causeOf(error) instanceof NotCoordinatorException;
+        if (wasTurnedAway.getAndSet(isTurnedAway) && isTurnedAway && software == ClientSoftware.UNNAMED) {
+            connection.close().run();
         }
     }
 
