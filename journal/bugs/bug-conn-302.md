@@ -8,4 +8,4 @@
 
 **Cost.** An open transaction holds the copy up.
 
-**Test.** `tools/kafka-programs mirror`, which takes its settings from the guide, and aborts a transaction first. `RefusedRecordsTest.mirrorMakerMustSayWhetherItCopiesAbortedTransactions` has the refusal.
+**Test.** `tools/kafka-programs mirror`, which takes its settings from the guide, and aborts a transaction first. `PlainCopiesTest` has the refusal.

@@ -4,10 +4,10 @@
 
 **Cause.** MirrorMaker and Connect publish their connectors' settings as they are, and the topic was plain.
 
-**Fix.** `ConnectorSettings` refuses such a record in a plain, compacted topic if a setting that holds a password or a key has a value of its own. The error names both ways out. To encrypt the topic by its name was rejected: Connect's has no fixed name, and the member may have no key.
+**Fix.** `ConnectorSettings` refuses the settings of every connector and task in a plain, compacted topic, unless the operator lists it with `--plain-topics`. `TopicSafeguards` encrypts a new topic that has one of the usual names for them, so the guides' settings work as they are. That topic does not make its app count as a reader of secrets, or all of MirrorMaker's copies would be encrypted too.
 
-The first rule knew five names, and passed any value that had a placeholder somewhere. Now the settings are parsed and the placeholders taken out. What is left of each value is searched for a password before an address's host, as a parameter, in Oracle's form or in a header of HTTP. Tokens and keys count too.
+**What failed.** Three versions tried to refuse only the settings that hold a secret. The first knew five names. The second also searched the values for passwords in addresses, parameters and headers, and the third mended [a slip in that search](bug-gw-804.md). Nothing marks a setting as secret, so each missed `db.kennwort`. The patterns are gone.
 
-**Cost.** Nothing marks a setting as secret, so one with neither such a name nor such a form is not noticed. One that only looks like a secret needs `--plain-topics`. Passwords that are logged already must be changed.
+**Cost.** Connect and MirrorMaker need their member's announced key, or `--plain-topics`. One that already has a plain topic goes on running, but cannot add or change a connector or a task until it has a new topic or that option. Passwords that are logged already must be changed.
 
-**Test.** `RefusedRecordsTest.aConnectorsPasswordStaysOutOfAPlainTopic` and `soDoesOneInsideAnAddressOrBesideAPlaceholder`.
+**Tests.** `RefusedRecordsTest#aConnectorsPasswordStaysOutOfAPlainTopicWhateverItsNameOrForm` and `PlainCopiesTest`.

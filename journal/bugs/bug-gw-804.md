@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `RefusedRecordsTest.soDoesOneInsideAnAddressOrBesideAPlaceholder`.
+**Test.** `RefusedRecordsTest#aConnectorsPasswordStaysOutOfAPlainTopicWhateverItsNameOrForm`. The search has since [given way](bug-conn-305.md) to refusing all settings.

@@ -48,7 +48,8 @@ final class GatewayTopicOptions {
             paramLabel = "NAME",
             split = " *, *",
             splitSynopsisLabel = ",",
-            description = "Plain topics into which frameworks may copy encrypted records and passwords. Default: none.")
+            description =
+                    "Plain topics into which frameworks may copy encrypted records and connectors' settings. Default: none.")
     private List<String> plainTopics = new ArrayList<>();
 
     // It lets apps run that count on Kafka's auto.create.topics.enable. It is off by default, because a mistyped name

@@ -11,12 +11,6 @@ class OpenBugsTest {
         InTheSimulator.run(ManyProducersTest.class, "letShortLivedProducersComeAndGo");
     }
 
-    @KnownBug("CONN-305")
-    @Test
-    void aPasswordUnderAnUnusualNameStaysOutOfAPlainTopic() throws Exception {
-        InTheSimulator.run(RefusedRecordsTest.class, "sendAPasswordUnderAnUnusualName");
-    }
-
     @KnownBug("LIB-202")
     @Test
     void sixteenSubscribersKeepTheirPartitionsWithMembersFarApart() throws Exception {

@@ -50,53 +50,27 @@ class RefusedRecordsTest extends GatewayStory {
     }
 
     @Test
-    void aConnectorsPasswordStaysOutOfAPlainTopic() {
+    void aConnectorsPasswordStaysOutOfAPlainTopicWhateverItsNameOrForm() {
         SimulatedGateway gateway = startWithACompactedTopic();
-        String settings = """
-         {"properties":{"name":"copy","target.sasl.jaas.config":"PlainLoginModule required password=\\"hunter2\\";"}}""";
-        String indirect = settings.replace("hunter2", "${file:secrets:gateway}");
 
-        assertThat(produce(gateway, plainBatch(settings))).isEqualTo(Errors.POLICY_VIOLATION);
-        assertThat(produce(gateway, plainBatch(indirect))).isEqualTo(Errors.NONE);
-        assertThat(log()).containsExactly(indirect);
+        assertThat(List.of(
+                        setting("db.kennwort", "hunter2"),
+                        setting("db.kennwort", "hunter2").replace("connector.class", "task.class"),
+                        setting("connection.uri", "mongodb://ana:hunter2@${env:HOST}/orders"),
+                        setting("sasl.jaas.config", "PlainLoginModule required password='&hunter2';")))
+                .allMatch(settings -> produce(gateway, plainBatch(settings)) == Errors.POLICY_VIOLATION);
+        assertThat(log()).isEmpty();
     }
 
     @Test
-    void soDoesOneInsideAnAddressOrBesideAPlaceholder() {
-        SimulatedGateway gateway = startWithACompactedTopic();
+    void anotherRecordThatBeginsLikeSuchSettingsIsLogged() {
+        String place = "{\"properties\":{\"name\":\"berth 7\",\"token\":\"b7\"},\"type\":\"Feature\"}";
 
-        assertThat(List.of(
-                        setting("connection.uri", "mongodb://ana:hunter2@db/orders"),
-                        setting("connection.url", "jdbc:postgresql://db/orders?user=ana&password=hunter2"),
-                        setting("connection.url", "jdbc:sqlserver://db;UID=ana;PWD=hunter2"),
-                        setting("connection.url", "jdbc:oracle:thin:ana/hunter2@db:1521"),
-                        setting("connection.uri", "mongodb://ana:hunter2@${env:HOST}/orders"),
-                        setting("basic.auth.user.info", "ana:hunter2"),
-                        setting("http.headers", "Authorization: Bearer hunter2"),
-                        setting("splunk.hec.token", "hunter2"),
-                        setting("sasl.jaas.config", "PlainLoginModule required password='&hunter2';"),
-                        setting("sasl.jaas.config", "PlainLoginModule required password=trueblue;"),
-                        setting("dbPassword", "hunter2")))
-                .allMatch(settings -> produce(gateway, plainBatch(settings)) == Errors.POLICY_VIOLATION);
-        assertThat(List.of(
-                        setting("connection.uri", "mongodb://ana:${file:/secrets:db}@db:27017/orders"),
-                        setting(
-                                "connection.url",
-                                "jdbc:postgresql://db:5432?user=ana@customs&password=${env:DB}&ssl=true"),
-                        setting("basic.auth.user.info", "${env:USER}:${env:DB}"),
-                        setting("sasl.oauthbearer.token.endpoint.url", "https://login:8443/token"),
-                        setting("key.converter", "org.apache.kafka.connect.json.JsonConverter"),
-                        setting("connection.password", "")))
-                .allMatch(settings -> produce(gateway, plainBatch(settings)) == Errors.NONE);
-    }
-
-    void sendAPasswordUnderAnUnusualName() {
-        assertThat(produce(startWithACompactedTopic(), plainBatch(setting("db.kennwort", "hunter2"))))
-                .isEqualTo(Errors.POLICY_VIOLATION);
+        assertThat(produce(startWithACompactedTopic(), plainBatch(place))).isEqualTo(Errors.NONE);
     }
 
     private static String setting(String name, String value) {
-        return "{\"properties\":{\"name\":\"copy\",\"%s\":\"%s\"}}".formatted(name, value);
+        return "{\"properties\":{\"connector.class\":\"Copy\",\"%s\":\"%s\"}}".formatted(name, value);
     }
 
     private SimulatedGateway startWithACompactedTopic() {
@@ -104,15 +78,5 @@ class RefusedRecordsTest extends GatewayStory {
         assertThat(create(gateway, TOPIC, 1, Map.of("cleanup.policy", "compact")))
                 .isEqualTo(Errors.NONE);
         return gateway;
-    }
-
-    @Test
-    void mirrorMakerMustSayWhetherItCopiesAbortedTransactions() {
-        SimulatedGateway gateway = startWithACompactedTopic();
-        String onDefaults = setting("connector.class", "org.apache.kafka.connect.mirror.MirrorSourceConnector");
-        String decided = onDefaults.replace("}}", ",\"source.consumer.isolation.level\":\"read_committed\"}}");
-
-        assertThat(produce(gateway, plainBatch(onDefaults))).isEqualTo(Errors.POLICY_VIOLATION);
-        assertThat(produce(gateway, plainBatch(decided))).isEqualTo(Errors.NONE);
     }
 }

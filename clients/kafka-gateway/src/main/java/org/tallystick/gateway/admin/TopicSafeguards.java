@@ -1,7 +1,6 @@
 package org.tallystick.gateway.admin;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -9,15 +8,13 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MirrorMakerIds;
+import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 
 /** Keeps the topics that Kafka's frameworks create unasked from harming the member's other apps, or showing this one's secrets. */
 final class TopicSafeguards {
-    /** Where MirrorMaker and, as a rule, Connect keep their connectors. */
-    private static final Pattern OF_CONNECTORS = Pattern.compile("mm2-configs\\..*\\.internal|.*connect-configs");
-
     private TopicSafeguards() {}
 
     /** Gives the command to send in place of this one, or fails with Kafka's error. */
@@ -29,11 +26,14 @@ final class TopicSafeguards {
         var settings = new TopicSettings(asked.configs(), app.policy().timestampLead());
         // Each app has its own groups, so two apps' workers would not share the connectors out, but each run them all.
         AppSet itself = AppSet.of(app.name());
-        CreateTopic kept = OF_CONNECTORS.matcher(command.name()).matches() && !settings.sayWhoMayUseIt()
-                ? command.with(new Access(itself, itself))
-                : command;
-        return kept.isEncrypted() || settings.sayWhetherToEncrypt() || !app.hasItsMembersSecret()
-                ? CompletableFuture.completedFuture(kept)
+        boolean isForConnectors = TopicPolicy.isForConnectors(command.name());
+        CreateTopic kept =
+                isForConnectors && !settings.sayWhoMayUseIt() ? command.with(new Access(itself, itself)) : command;
+        if (kept.isEncrypted() || settings.sayWhetherToEncrypt() || !app.hasItsMembersSecret()) {
+            return CompletableFuture.completedFuture(kept);
+        }
+        return isForConnectors && !app.policy().plainTopics().contains(kept.name())
+                ? CompletableFuture.completedFuture(kept.encrypted())
                 : encryptIfItReadsSecrets(kept, app);
     }
 

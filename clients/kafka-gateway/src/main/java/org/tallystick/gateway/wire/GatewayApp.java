@@ -183,9 +183,9 @@ public final class GatewayApp {
         return hasItsMembersSecret;
     }
 
-    /** Whether it can open records there that must not be copied into a plain topic. */
+    /** Whether it can open records there that must not be copied into a plain topic. No framework copies its connectors' settings. */
     public boolean readsSecretsIn(Topic topic) {
-        return hasItsMembersSecret && topic.isEncrypted() && lists(topic);
+        return hasItsMembersSecret && topic.isEncrypted() && lists(topic) && !TopicPolicy.isForConnectors(topic.name());
     }
 
     public String member() {

@@ -2,6 +2,7 @@ package org.tallystick.gateway.wire;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Topic;
@@ -26,6 +27,8 @@ public record TopicPolicy(
         TimestampLead timestampLead) {
     public static final String ALL = "*";
 
+    private static final Pattern OF_CONNECTORS = Pattern.compile("mm2-configs\\..*\\.internal|.*connect-configs");
+
     public static final TopicPolicy DEFAULT =
             new TopicPolicy(Set.of(), Map.of(), Map.of(), false, Set.of(), 0, TimestampLead.DEFAULT);
 
@@ -37,6 +40,11 @@ public record TopicPolicy(
         commonTopics = Set.copyOf(commonTopics);
         publishers = Map.copyOf(publishers);
         readers = Map.copyOf(readers);
+    }
+
+    /** Whether that is where MirrorMaker and, as a rule, Connect keep their connectors' settings. */
+    public static boolean isForConnectors(String topic) {
+        return OF_CONNECTORS.matcher(topic).matches();
     }
 
     /** A Kafka app cannot ask who owns a name, so a rival could otherwise create that app's dead-letter topic first, and read it. */

@@ -11,6 +11,7 @@ public final class KafkaPrograms {
     public static void main(String[] args) throws Exception {
         boolean hasFailed = false;
         try (var rig = new GatewayRig(Path.of(args[0]))) {
+            rig.announceKey();
             for (String name : List.of(args).subList(1, args.length)) {
                 long startMillis = System.currentTimeMillis();
                 try (var stage =

@@ -101,6 +101,25 @@ class PlainCopiesTest {
     }
 
     @Test
+    void aNewTopicForConnectorsIsEncryptedAndTakesAMirrorMakerOnlyIfItSaysWhetherItCopiesAbortedRecords()
+            throws Exception {
+        String name = "mirror-connect-configs";
+        String onDefaults = """
+                {"properties":{"connector.class":"org.apache.kafka.connect.mirror.MirrorSourceConnector","db.kennwort":"hunter2"}}""";
+        String decided = onDefaults.replace("}}", ",\"source.consumer.isolation.level\":\"read_committed\"}}");
+        try (var admin = Admin.create(rig.settings())) {
+            var settings = new NewTopic(name, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+            admin.createTopics(List.of(settings)).all().get();
+        }
+
+        assertThat(rig.client.topic(name).join().isEncrypted()).isTrue();
+        assertThatThrownBy(() -> send(new ProducerRecord<>(name, "connector-copy", onDefaults)))
+                .hasCauseInstanceOf(PolicyViolationException.class)
+                .hasMessageContaining("isolation.level");
+        send(new ProducerRecord<>(name, "connector-copy", decided));
+    }
+
+    @Test
     void theOperatorCanAllowBoth() throws Exception {
         int port = GatewayRig.freePort();
         try (var _ = rig.startGateway(port, rig.newProfile(0, "open"), "--plain-topics secrets-dlt," + CHANGELOG)
