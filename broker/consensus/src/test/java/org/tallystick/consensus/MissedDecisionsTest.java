@@ -61,7 +61,7 @@ class MissedDecisionsTest {
         decide(new SetRetention("topic", Retention.DEFAULT));
 
         comeBack(restarts);
-        exchange.runFor(15 * SECOND);
+        exchange.happensWithin(15 * SECOND + uncountedMicros, () -> false);
         exchange.hearsParent = _ -> true;
         exchange.runFor(15 * SECOND);
 
@@ -77,6 +77,7 @@ class MissedDecisionsTest {
         exchange.runFor(40 * SECOND);
 
         exchange.network = (_, _, _) -> true;
+        exchange.happensWithin(uncountedMicros, () -> false);
         exchange.hearsParent = _ -> true;
 
         assertThat(exchange.happensWithin(15 * SECOND, this::isTrimmed)).isFalse();
@@ -90,6 +91,7 @@ class MissedDecisionsTest {
         decide(new SetRetention("topic", Retention.DEFAULT));
 
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 100_000);
+        exchange.happensWithin(uncountedMicros, () -> false);
         exchange.hearsParent = _ -> true;
 
         assertThat(exchange.happensWithin(15 * SECOND, this::isTrimmed)).isFalse();

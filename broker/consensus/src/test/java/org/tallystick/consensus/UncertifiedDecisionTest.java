@@ -66,8 +66,13 @@ class UncertifiedDecisionTest {
     @Test
     void nothingIsTrimmedIfItLengthenedTheRetention() {
         decide(Retention.DEFAULT);
+        long decidedAt = node(0).height(LOG);
 
         cutThePower();
+        exchange.network = (_, _, sent) -> !proposesDecisions(sent);
+        exchange.happensWithin(uncountedMicros, () -> false);
+        assertThat(node(0).height(LOG)).isLessThan(decidedAt);
+        exchange.network = (_, _, _) -> true;
 
         assertThat(exchange.happensWithin(30 * SECOND, this::isTrimmed)).isFalse();
     }

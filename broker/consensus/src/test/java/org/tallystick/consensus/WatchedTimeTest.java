@@ -26,7 +26,7 @@ class WatchedTimeTest {
     private final MemoryExchange exchange = new MemoryExchange(1);
 
     @ParameterizedTest
-    @CsvSource({"1000, 66, 40000", "120, 5, 3000", "40, 1, 900"})
+    @CsvSource({"1000, 66, 600000", "1000, 66, 40000", "120, 5, 3000", "40, 1, 900"})
     void manySmallLeapsDoNotAddUp(int retention, int everySeconds, long leapMillis) {
         long kept = secondsKept(retention, second -> setClocks(second / everySeconds * leapMillis));
 
@@ -58,6 +58,39 @@ class WatchedTimeTest {
         });
 
         assertThat(kept).isBetween(120L, 340L);
+    }
+
+    /** Its trim is wary, and right by the dates. So only the voters' monotonic clocks stand against it. */
+    @Test
+    void norDoesALeapThatTheLeaderStatesAsWatched() {
+        var liar = new HastyLeader(exchange, PARTITION, true);
+
+        long kept = secondsKept(120, second -> {
+            if (second == 30) {
+                setClocks(200_000);
+                exchange.network = liar;
+            }
+        });
+
+        assertThat(liar.hasProposedATrim()).isTrue();
+        assertThat(kept).isBetween(120L, 340L);
+    }
+
+    /** Voters that have run for a minute allow that much more than they have measured. So only their wariness stands against it. */
+    @Test
+    void norOneOfUnderAMinute() {
+        var liar = new HastyLeader(exchange, PARTITION, false);
+        exchange.runFor(60 * SECOND);
+
+        long kept = secondsKept(60, second -> {
+            if (second == 30) {
+                setClocks(50_000);
+                exchange.network = liar;
+            }
+        });
+
+        assertThat(liar.hasProposedATrim()).isTrue();
+        assertThat(kept).isBetween(60L, 140L);
     }
 
     @Test

@@ -90,7 +90,8 @@ class WithheldDecisionTest {
 
         IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 60_000);
 
-        assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isFalse();
+        assertThat(exchange.happensWithin(10 * SECOND + uncountedMicros, this::isTrimmed))
+                .isFalse();
     }
 
     /** At level 2 a leap ages only records that have seen as long a one before. The retention that stays is the control. */

@@ -15,11 +15,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.cold.ColdSettings;
+import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Phase;
@@ -92,7 +94,7 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(member(INSURER).knowsOfDamage()).isFalse();
     }
 
-    /** With three backups no report reaches beyond the floor, so nobody is asked to supply. */
+    /** Once the stores all end alike, no report reaches beyond the floor, so nobody is asked to supply. */
     @Test
     void expiredBackupsThatAreTheFloorNeedNoSupply() {
         publishAndCool(RETAINED_MESSAGES + 10);
@@ -103,6 +105,51 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
 
         publishAndCool(1);
         assertThat(readOnlyAt(INSURER).nextOffset(0)).isGreaterThan(expired);
+    }
+
+    /** The disaster waits for no upload. A supply is needed only for what fewer than three stores have taken. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void allThatAnyStoreHasTakenIsKept(boolean isAmidTheUploads) {
+        publishAndCool(RETAINED_MESSAGES + 10);
+        if (isAmidTheUploads) {
+            publishInTurn(1);
+            exchange.runUntil(() -> storesWithTheLastUpload() < 3);
+        }
+        int expired = firstUnexpired();
+        long uploaded = lastUpload();
+        Batch last = exchange.context().messageRecord().log(partition).get((int) uploaded - 1);
+
+        recover(all.subList(0, 3), all, storesWithTheLastUpload() < 3 ? _ -> {} : RecoveryAttempt::supplyNothing);
+
+        assertThat(member(INSURER)
+                        .store()
+                        .readBatch(partition, uploaded)
+                        .orElseThrow()
+                        .batch()
+                        .hash())
+                .isEqualTo(last.hash());
+        publishAndCool(1);
+        assertThat(readOnlyAt(INSURER).nextOffset(0))
+                .isGreaterThan(expired)
+                .isGreaterThan(last.head().nextOffset());
+    }
+
+    private long lastUpload() {
+        return all.stream().mapToLong(this::uploadedHeight).max().orElseThrow();
+    }
+
+    private long storesWithTheLastUpload() {
+        long height = lastUpload();
+        return all.stream().filter(machine -> uploadedHeight(machine) == height).count();
+    }
+
+    private long uploadedHeight(SimulatedMachine machine) {
+        return Objects.requireNonNull(machine.storage().bucket()).segments().stream()
+                .filter(name -> name.partition() == partition)
+                .mapToLong(SegmentName::lastHeight)
+                .max()
+                .orElse(0);
     }
 
     @Test

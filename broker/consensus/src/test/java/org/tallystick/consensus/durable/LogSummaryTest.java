@@ -413,6 +413,17 @@ class LogSummaryTest {
         assertThat(secondsKeptAfter(10, 600, isBusy, retention)).isBetween(3600L, 4600L);
     }
 
+    /** Every node replays those logs, so this verdict cannot change. The vote for level 3 is the remedy. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void atLevelTwoEachOfThemCountsForAStrideAndNoMore(boolean isBusy) {
+        level = FormatLevel.SECOND;
+        retention = new Retention(3600 * SECOND, Retention.UNLIMITED);
+
+        long counted = 10 * Ageing.strideMillis(retention) / SECOND;
+        assertThat(secondsKeptAfter(10, 600, isBusy, retention) + counted).isBetween(3600L, 4600L);
+    }
+
     @Test
     void manySmallLeapsDoNotAddUp() {
         retention = new Retention(3600 * SECOND, Retention.UNLIMITED);
