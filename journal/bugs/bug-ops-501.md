@@ -19,6 +19,11 @@ With two such nodes of four, `tally status` says `HALTED`, but also "4 of 4 memb
 **Fix.** A node that has stepped down says that it votes only while its disk takes batches and no quorum misses it. `tally status` then shows `SLOWLY`, and never the `yes` that lets the next member stop.
 Nor does any node count as voting once a sync has waited 5 s, and `tally status` names it. The nodes already reported that wait.
 
-**What remains.** A node that has nothing to write has no sync that waits. With the script's load left out, `tally status` still showed `yes` 14 s after the disk had hung. A periodic probe of the disk has not been tried.
+That left the idle node, which has no sync that waits. `DiskProbe` now writes and syncs a byte every second, on a thread of its own, and its wait counts like a flush's. A probe that fails counts as waiting too, unless the disk is full.
+The node tells its peers in its heartbeats, so their `/ready` no longer takes it for a member to spare. `tally status` waits to see what becomes of a sync that is a second old.
 
-**Test.** `LeaderHealthTest#butNotOfOneWhoseDiskStillTakesNothing` and `GroupHealthTest#aNodeWhoseSyncHangsDoesNotVoteThoughItIsCurrent`.
+`tally status --summary` had a like fault. It counted a node as well while that was not ready for want of its object store. It now names it.
+
+**Cost.** One small sync a second. A disk that hung under two seconds ago is not noticed yet.
+
+**Tests.** `HungDiskTest`, `MaintenanceTextTest#oneThatIsNotReadyForWantOfItsStoreIsNamed`, `LeaderHealthTest#butNotOfOneWhoseDiskStillTakesNothing` and `GroupHealthTest#aNodeWhoseSyncHangsDoesNotVoteThoughItIsCurrent`.

@@ -37,6 +37,10 @@ final class ExchangeStatus {
                 .allMatch(group -> healthOf(group).isCertifyingWithin(millis));
     }
 
+    boolean hasASyncOlderThan(long millis) {
+        return byGroup.keySet().stream().anyMatch(group -> healthOf(group).hasASyncOlderThan(millis));
+    }
+
     PeerOpinions opinionsOf(MemberStatus node) {
         return PeerOpinions.about(
                 node, nodesOf(node.group()), roster.group(node.group()).maxFaulty());

@@ -86,6 +86,9 @@ final class MaintenanceText {
         if (GroupHealth.isDiskFull(status)) {
             remarks.add("has a nearly full disk, and takes no new messages until there is room. Nothing is lost.");
         }
+        if (count(status, "scrub.seeking-holes") > 0) {
+            remarks.add("is checking that it has all its history. With cold history, that needs its object store.");
+        }
         long waiting = count(status, "scrub.damage-waiting");
         long repaired = count(status, "scrub.repaired");
         if (waiting > 0 && repaired == 0) {

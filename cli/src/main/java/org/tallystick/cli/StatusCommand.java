@@ -184,14 +184,14 @@ final class StatusCommand implements Callable<Integer> {
         return !behind.isEmpty();
     }
 
-    /** While a publish is late but not yet overdue, it is too early to say, so this waits to see what becomes of it. */
+    /** While a publish or a sync is late but not yet overdue, it is too early to say, so this waits to see what becomes of it. */
     private static ExchangeStatus ask(TallyClient client) throws InterruptedException {
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GroupHealth.HALTED_MILLIS);
         while (true) {
             List<MemberStatus> nodes = client.status(false).join();
             var exchange = new ExchangeStatus(client.roster(), nodes);
             if (!exchange.allCertifyWithin(GroupHealth.HALTED_MILLIS)
-                    || exchange.allCertifyWithin(LATE_MILLIS)
+                    || (exchange.allCertifyWithin(LATE_MILLIS) && !exchange.hasASyncOlderThan(LATE_MILLIS))
                     || System.nanoTime() - deadline >= 0) {
                 return exchange;
             }

@@ -28,6 +28,14 @@ class MaintenanceTextTest {
     }
 
     @Test
+    void oneThatIsNotReadyForWantOfItsStoreIsNamed() {
+        assertThat(MaintenanceText.remarks(status(Standing.CURRENT, 0, Map.of("scrub.seeking-holes", 1L)), 0, 0))
+                .singleElement()
+                .asString()
+                .contains("object store");
+    }
+
+    @Test
     void oneOnALostBranchIsNotSaidToBeRebuilding() {
         NodeStatus lost = status(Standing.CURRENT, 2, Map.of("partitions.on-lost-branch", 2L));
 

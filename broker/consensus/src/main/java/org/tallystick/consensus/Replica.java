@@ -296,6 +296,10 @@ public final class Replica {
         disk.setStoreFull(isFull);
     }
 
+    public void setDiskHung(boolean isHung) {
+        disk.setHung(isHung);
+    }
+
     public void setDiskSpace(DiskSpace space) {
         if (space != disk.space()) {
             disk.setSpace(space);

@@ -25,6 +25,7 @@ import org.tallystick.node.console.ConsoleAccess;
 import org.tallystick.node.console.TrafficHistory;
 import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.HttpRoutes;
+import org.tallystick.node.monitor.DiskProbe;
 import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
@@ -144,8 +145,14 @@ public final class Node implements AutoCloseable {
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);
         new VersionGauges(meters).start(watch, platform.newInbox());
         rosterStore.report(watch, platform.newInbox(), meters);
-        var healthSampler =
-                new HealthSampler(seat, platform.newInbox(), node.flusher()::waitingMicros, () -> isLeaving, meters);
+        DiskProbe diskProbe = parts.add(new DiskProbe(config.dataFolder()), DiskProbe::close);
+        diskProbe.start();
+        var healthSampler = new HealthSampler(
+                seat,
+                platform.newInbox(),
+                () -> Math.max(node.flusher().waitingMicros(), diskProbe.waitingMicros()),
+                () -> isLeaving,
+                meters);
         healthSampler.start(watch);
         new RebuildProgress(platform.newInbox(), meters).start(watch, healthSampler::status);
         var trafficHistory = new TrafficHistory(serving, healthSampler);

@@ -13,6 +13,7 @@ public final class DiskState {
     private final GroupCommit groupCommit;
     private DiskSpace space = DiskSpace.ENOUGH;
     private boolean isStoreFull;
+    private boolean isHung;
 
     public DiskState(int members, GroupCommit groupCommit) {
         this.members = members;
@@ -25,6 +26,15 @@ public final class DiskState {
 
     public void setSpace(DiskSpace space) {
         this.space = space;
+    }
+
+    public void setHung(boolean isHung) {
+        this.isHung = isHung;
+    }
+
+    /** What the peers are told, so that their operators do not count on this node. */
+    boolean takesRecords() {
+        return space == DiskSpace.ENOUGH && !isHung;
     }
 
     /** True while the store's background work is too far behind for it to take more batches. */

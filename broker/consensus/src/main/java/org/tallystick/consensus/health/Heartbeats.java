@@ -6,7 +6,6 @@ import java.util.function.BooleanSupplier;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
-import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Heartbeat;
@@ -156,7 +155,7 @@ public final class Heartbeats {
 
     /** A node that lacks decisions of the governance log takes no records either, so nobody must count on it. */
     public boolean hasRoom() {
-        return disk.space() == DiskSpace.ENOUGH && !lacksDecisions.getAsBoolean();
+        return disk.takesRecords() && !lacksDecisions.getAsBoolean();
     }
 
     public void receive(Peer peer, Heartbeat heartbeat) {

@@ -22,7 +22,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     public static final long HALTED_MILLIS = 10_000;
 
     /** Half of that, so that the nodes which halt a group are named by the time that it counts as halted. */
-    private static final long HUNG_SYNC_MICROS = HALTED_MILLIS * 1_000 / 2;
+    static final long HUNG_SYNC_MICROS = HALTED_MILLIS * 1_000 / 2;
 
     static final String IF_DISKS_ARE_LOST =
             "If members have lost or restored their disks and do not rejoin, it takes `tally recover`: see docs/guides/recovery.md.";
@@ -139,7 +139,16 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
 
     /** A vote leaves only after its sync. */
     public static boolean isDiskHung(NodeStatus node) {
-        return node.counters().getOrDefault("disk.flush-waiting-micros", 0L) >= HUNG_SYNC_MICROS;
+        return syncWaitMicros(node) >= HUNG_SYNC_MICROS;
+    }
+
+    /** Whether a node that counts as voting has waited so long for its disk. */
+    public boolean hasASyncOlderThan(long millis) {
+        return answers.stream().anyMatch(node -> votes(node) && syncWaitMicros(node) >= millis * 1_000);
+    }
+
+    private static long syncWaitMicros(NodeStatus node) {
+        return node.counters().getOrDefault("disk.flush-waiting-micros", 0L);
     }
 
     public static boolean isDiskFull(NodeStatus node) {

@@ -170,7 +170,7 @@ public final class HealthSampler {
         }
         if (status.voters() < quorum) {
             return Optional.of("Only " + status.voters() + " of " + members + " members can vote, and publishing needs "
-                    + quorum + ". The others are down, behind, out of room or have wrong clocks. "
+                    + quorum + ". The others are down, behind, out of room, or have hung disks or wrong clocks. "
                     + GroupHealth.IF_DISKS_ARE_LOST);
         }
         if (status.longestWaitMillis() >= GroupHealth.HALTED_MILLIS) {
@@ -197,6 +197,9 @@ public final class HealthSampler {
         }
         if (status.standing() != Standing.CURRENT) {
             return Optional.of(status.standing() == Standing.CUT_OFF ? CUT_OFF_PROBLEM : "It is catching up.");
+        }
+        if (flushWaitingMicros.getAsLong() >= GroupHealth.HUNG_SYNC_MICROS) {
+            return Optional.of("A write is waiting for its disk.");
         }
         Optional<String> halt = whyHalted();
         if (halt.isPresent()) {
@@ -236,6 +239,7 @@ public final class HealthSampler {
     }
 
     private void look(Replica replica) {
+        replica.setDiskHung(flushWaitingMicros.getAsLong() >= GroupHealth.HUNG_SYNC_MICROS);
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica.gauges()::conduct).toList();
         recoverySigners = replica.gauges().recoverySigners();
