@@ -127,7 +127,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-1](bug-kc-1.md) | KC-1: a group that has moved from Kafka can skip its unread records |
 | [bug-gw-902](bug-gw-902.md) | GW-902: a new group that assigns itself partitions reads old records of an added one |
 | [bug-gw-802](bug-gw-802.md) | GW-802: a monitor that only asked for offsets wrote to the registers in every round |
-| [bug-gw-805](bug-gw-805.md) | GW-805: a running Kafka group skips records when its gateway restarts. It is open |
+| [bug-gw-805](bug-gw-805.md) | GW-805: a running Kafka group skips records when its gateway restarts |
 | [bug-conn-701](bug-conn-701.md) | CONN-701: a commit during an outage was never set back |
 | [bug-conn-702](bug-conn-702.md) | CONN-702: a consumer that started during a stall was given a lost offset |
 | [bug-conn-703](bug-conn-703.md) | CONN-703: a monitor's question let a member commit a lost offset |

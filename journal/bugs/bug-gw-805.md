@@ -10,6 +10,19 @@
 
 **Cause, by reading.** librdkafka commits nothing for a partition from which it has had no record. A new gateway makes every group rebalance, so the consumer drops its position, is told that it has no offset, and begins at the new end. A takeover rebalances too, but was not run. Kafka loses such a position at a rebalance as well, but its coordinator keeps a group's generation through a restart, so that a broker's fault causes none.
 
-**State.** It is open, and no fix has been built. `ResumedOffsetsTest#aRunningGroupWithoutACommitKeepsItsPlaceWhenTheGatewayRestarts` shows it.
-The gateway cannot just store the end at which such a group began, because it is not told the group's `auto.offset.reset`. One with `earliest` would then skip its backlog.
-What is left to try is to hand each group's generation and assignments over with the claim, so that a new gateway forces no rebalance.
+**Fix.** The gateway stores where a running group has begun at the end, as a `TableNote`, before it answers that group's first fetch. After a rebalance it gives that offset in place of none.
+No request states a group's `auto.offset.reset`, so `StartWatch` finds it out. A member is told of no offset, and then a connection with its host and client ID looks up the end and fetches from it. Groups that share both names are told in turn, for up to 4 s.
+The note goes with the partition's first commit, or when the group's last consumer leaves or times out. It stays if the gateway was down, frozen or without a quorum since that consumer was last heard, because librdkafka then drops its member ID and joins like a new process.
+
+**Options that were weighed and not built.**
+
+- To hand generations over with the claim spares the rebalance. But librdkafka gives its partitions up by itself after 45 s without a coordinator, and any other rebalance would still skip.
+- To store the end at every first question would make a group with `earliest` skip its backlog. So would taking a look-up of the end for proof, since such a group may measure its lag first.
+- To answer the next look-up of the end with the old end would give monitors a false end.
+
+**Tests.** `ResumedOffsetsTest#aRunningGroupWithoutACommitKeepsItsPlaceWhenTheGatewayRestarts`, which was the marked test, `#eachGroupGoesOnWhereItsOwnSettingHadItBegin`, `#aGroupThatHasStoppedWithoutACommitBeginsAtTheEndAgain`, and `StartWatchTest`.
+
+**Cost.** Two writes for each run of such a group. One that never commits reads everything since its start again at each rebalance.
+
+**What no gateway can know.** A consumer that has looked up an end above 0 and has not fetched yet has sent the same bytes as one with `earliest` that has measured its lag. So a group counts as begun from its first fetch.
+Where two groups of one host and client ID are told of no offset and only one fetches, nothing shows which, and neither is noted.

@@ -6,8 +6,9 @@
 
 **Cause.** Since the fix of [GW-802](bug-gw-802.md), only a consumer that joins its group displaces older notes.
 
-**Fix.** None yet, so it is open. A budget of displacements for each day is left to try.
+**Fix.** A note that finds no room waits in memory, in `UnstoredNotes`. When its asker fetches from the topic, as no monitor does, it displaces an older one before that fetch is answered.
+A budget of displacements for each day was not built, since the monitor would have used that up too.
 
-**Tests.** `TableNoteTest#aConsumerThatAssignsItselfPartitionsIsNotedInAFullTable` is marked as expected to fail.
+**Tests.** `ResumedOffsetsTest#aGroupThatAssignsItselfPartitionsIsKnownToBeNewThoughAMonitorHasFilledTheNotes`. It replaces a marked test of `TableNoteTest`, which demanded the opposite of `#aMonitorsQuestionChangesNothingInAFullTable` of the same call.
 
-**Cost.** None.
+**Cost.** Up to 32,768 notes in memory for each app.

@@ -114,6 +114,11 @@ public final class GroupPositions {
                 topic, any -> (int) committed.numberOf(TableNote.ofFirstStart(group, topic)));
     }
 
+    /** See {@link GroupTable#numberOf}. */
+    public long numberOf(TableNote note) {
+        return committed.numberOf(note);
+    }
+
     /** Whether the gateway has seen MirrorMaker move it from another cluster. */
     public boolean isMoved() {
         return committed.numberOf(TableNote.ofMovedGroup(group)) > 0;

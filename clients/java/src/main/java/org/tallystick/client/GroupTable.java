@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.ByteReader;
@@ -177,28 +178,38 @@ public final class GroupTable {
      *
      * @param displaces whether older notes make way
      */
-    public GroupTable withNotes(Map<TableNote, Integer> notes, long timeMillis, boolean displaces) {
+    public GroupTable withNotes(Map<TableNote, ? extends Number> notes, long timeMillis, boolean displaces) {
         var next = new TreeMap<>(rows);
-        notes.forEach((note, number) ->
-                next.putIfAbsent(note.rowName(), new Row(timeMillis, new Bookmarks(Map.of(), number), Map.of())));
+        notes.forEach((note, number) -> next.putIfAbsent(
+                note.rowName(), new Row(timeMillis, new Bookmarks(Map.of(), number.longValue()), Map.of())));
         for (TableNote.Kind kind : TableNote.Kind.values()) {
             List<String> ofKind = notesIn(next, kind.prefix);
-            if (ofKind.size() > TableNote.MAX_OF_A_KIND && !displaces) {
+            if (ofKind.size() > kind.most && !displaces) {
                 return this;
             }
-            ofKind.stream().skip(TableNote.MAX_OF_A_KIND).forEach(next::remove);
+            ofKind.stream().skip(kind.most).forEach(next::remove);
         }
         return next.equals(rows) || bytesOf(next) > MAX_BYTES
                 ? this
                 : new GroupTable(next, lostAtMillis, formerWriters);
     }
 
-    public GroupTable withoutNotesOf(String group) {
-        var next = new TreeMap<>(rows);
-        for (TableNote.Kind kind : TableNote.Kind.values()) {
-            notesIn(next, kind.prefixOf(group)).forEach(next::remove);
+    public GroupTable withoutNotesOf(String group, TableNote.Kind... kinds) {
+        return withoutRows(Stream.of(kinds).flatMap(kind -> notesIn(rows, kind.prefixOf(group)).stream()));
+    }
+
+    public GroupTable withoutNotes(Stream<TableNote> notes) {
+        return withoutRows(notes.map(TableNote::rowName));
+    }
+
+    private GroupTable withoutRows(Stream<String> names) {
+        List<String> found = names.filter(rows::containsKey).toList();
+        if (found.isEmpty()) {
+            return this;
         }
-        return next.size() == rows.size() ? this : new GroupTable(next, lostAtMillis, formerWriters);
+        var next = new TreeMap<>(rows);
+        found.forEach(next::remove);
+        return new GroupTable(next, lostAtMillis, formerWriters);
     }
 
     /** The names of their rows, newest first. */
@@ -244,9 +255,11 @@ public final class GroupTable {
         if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
             return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
         }
-        notesIn(next, TableNote.Kind.FIRST_START.prefix).forEach(next::remove);
-        if (bytesOf(next) <= MAX_BYTES) {
-            return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
+        for (TableNote.Kind kind : List.of(TableNote.Kind.FIRST_START, TableNote.Kind.RUN)) {
+            notesIn(next, kind.prefix).forEach(next::remove);
+            if (bytesOf(next) <= MAX_BYTES) {
+                return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
+            }
         }
         next.values().removeIf(other -> row.usedAtMillis - other.usedAtMillis > LEAST_IDLE_MILLIS);
         return bytesOf(next) <= MAX_BYTES

@@ -1,6 +1,7 @@
 package org.tallystick.client;
 
 import java.util.HexFormat;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
 
 /**
@@ -8,24 +9,31 @@ import org.tallystick.ledger.crypto.MerkleTree;
  *
  * <p>It is stored as a row without positions, whose count of saves is the number. Format level 2 carries such a row along, and takes it for
  * no group.
+ *
+ * @param part which part of the topic it is about, or empty
  */
-public record TableNote(Kind kind, String group, String topic) {
+public record TableNote(Kind kind, String group, String topic, String part) {
     /** In one table. Beyond that the oldest makes way, since groups with throwaway names come in any number. */
     static final int MAX_OF_A_KIND = 2048;
 
     public enum Kind {
         /** How things stood when the group first asked for its offsets in the topic. */
-        FIRST_START('s'),
+        FIRST_START('s', MAX_OF_A_KIND),
+
+        /** Where a group that is running has begun at the end. There is one for each partition in which it has yet to commit. */
+        RUN('r', 4 * MAX_OF_A_KIND),
 
         /** The group comes from another Kafka cluster. */
-        MOVED_GROUP('m'),
+        MOVED_GROUP('m', MAX_OF_A_KIND),
 
         /** The topic's records are copies from elsewhere. */
-        COPIED_TOPIC('c');
+        COPIED_TOPIC('c', MAX_OF_A_KIND);
 
         final String prefix;
+        final int most;
 
-        Kind(char letter) {
+        Kind(char letter, int most) {
+            this.most = most;
             this.prefix = "\0" + letter;
         }
 
@@ -36,20 +44,35 @@ public record TableNote(Kind kind, String group, String topic) {
 
     /** Its number is the count of partitions. */
     public static TableNote ofFirstStart(String group, String topic) {
-        return new TableNote(Kind.FIRST_START, group, topic);
+        return new TableNote(Kind.FIRST_START, group, topic, "");
     }
 
     /** Its number is one more than that of the last recovery which those nodes had had by then. */
     public static TableNote ofFirstStartAt(String group, String topic, int groupOfNodes) {
-        return new TableNote(Kind.FIRST_START, group, topic + "@" + groupOfNodes);
+        return new TableNote(Kind.FIRST_START, group, topic, "@" + groupOfNodes);
+    }
+
+    /** Like {@link #ofFirstStart}, for the group's present run. */
+    public static TableNote ofRun(String group, String topic) {
+        return new TableNote(Kind.RUN, group, topic, "");
+    }
+
+    /** Like {@link #ofFirstStartAt}, for the group's present run. */
+    public static TableNote ofRunAt(String group, String topic, int groupOfNodes) {
+        return new TableNote(Kind.RUN, group, topic, "@" + groupOfNodes);
+    }
+
+    /** Its number is one more than the offset at which the group has begun. */
+    public static TableNote ofRunFrom(String group, TopicPartition partition) {
+        return new TableNote(Kind.RUN, group, partition.topic(), "#" + partition.partition());
     }
 
     public static TableNote ofMovedGroup(String group) {
-        return new TableNote(Kind.MOVED_GROUP, group, "");
+        return new TableNote(Kind.MOVED_GROUP, group, "", "");
     }
 
     public static TableNote ofCopiedTopic(String topic) {
-        return new TableNote(Kind.COPIED_TOPIC, "", topic);
+        return new TableNote(Kind.COPIED_TOPIC, "", topic, "");
     }
 
     /** Which of the app's tables holds it. */
@@ -58,7 +81,7 @@ public record TableNote(Kind kind, String group, String topic) {
     }
 
     String rowName() {
-        return kind.prefixOf(group) + hashOf(topic);
+        return kind.prefixOf(group) + hashOf(topic + part);
     }
 
     private static String hashOf(String name) {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.knownbugs.KnownBug;
 
 class TableNoteTest {
     private static final TableNote MOVED = TableNote.ofMovedGroup("billing");
@@ -43,16 +42,6 @@ class TableNoteTest {
         GroupTable full = crowdedTable();
 
         assertThat(full.withNotes(Map.of(firstStartOf(0), 2), 3, false)).isSameAs(full);
-    }
-
-    /** It joins no group, so its question counts as a monitor's. */
-    @Test
-    @KnownBug("GW-902")
-    void aConsumerThatAssignsItselfPartitionsIsNotedInAFullTable() {
-        var note = TableNote.ofFirstStart("billing", "orders");
-
-        assertThat(crowdedTable().withNotes(Map.of(note, 2), 3, false).numberOf(note))
-                .isEqualTo(2);
     }
 
     @Test

@@ -43,6 +43,8 @@ import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
 import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
+import org.tallystick.gateway.groups.ClientName;
+import org.tallystick.gateway.groups.FirstReads;
 import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -128,6 +130,8 @@ final class RequestRouter implements RequestHandler {
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
         String clientId = Objects.requireNonNullElse(header.clientId(), "");
+        var client = new ClientName(clientHost, clientId);
+        FirstReads firstReads = shared.coordinator.firstReads();
         return switch (request) {
             case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
             case FetchRequest _, ListOffsetsRequest _, OffsetsForLeaderEpochRequest _
@@ -146,9 +150,14 @@ final class RequestRouter implements RequestHandler {
             case FetchRequest fetch ->
                 fetchHandler
                         .answer(fetch, software)
-                        .thenCompose(answer -> shared.produce.secretReaders().note(answer, clientId));
+                        .thenCompose(answer -> shared.produce.secretReaders().note(answer, clientId))
+                        .thenCombine(
+                                firstReads.onFetch(client, connection.number(), fetch.data()), (answer, _) -> answer);
             case OffsetsForLeaderEpochRequest epochs -> LeaderEpochs.answer(app, waits, thread, epochs);
-            case ListOffsetsRequest offsets -> offsetsHandler.answer(offsets, software);
+            case ListOffsetsRequest offsets ->
+                offsetsHandler
+                        .answer(offsets, software)
+                        .thenCompose(answer -> firstReads.onLookedUp(client, connection.number(), offsets, answer));
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> describeTopics(metadata, software);
             case DescribeClusterRequest _ -> clusterFor(software, request).thenApply(shown -> shown.describe(app));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -50,6 +51,7 @@ final class ConsumerGroup {
 
     private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
     private final AwaitedConsumers awaited;
+    private final LongConsumer onRunEnded;
     private State state = State.EMPTY;
     private int generation;
     private String protocol = "";
@@ -62,7 +64,17 @@ final class ConsumerGroup {
     }
 
     ConsumerGroup(AwaitedConsumers awaited) {
+        this(awaited, _ -> {});
+    }
+
+    /** @param onRunEnded is called when the last of the consumers that have had partitions goes, with when that was last heard */
+    ConsumerGroup(AwaitedConsumers awaited, LongConsumer onRunEnded) {
         this.awaited = awaited;
+        this.onRunEnded = onRunEnded;
+    }
+
+    int generation() {
+        return generation;
     }
 
     Stream<ConsumerTrace> traces() {
@@ -122,17 +134,19 @@ final class ConsumerGroup {
         }
         GroupConsumer consumer = consumers.get(request.memberId());
         if (consumer == null) {
-
-            awaited.remove(request.memberId(), request.groupInstanceId());
+            boolean wasAwaited = awaited.remove(request.memberId(), request.groupInstanceId());
             consumer = new GroupConsumer(
                     request.memberId().isEmpty() ? OfferedIds.newId(caller.clientId()) : request.memberId(),
                     caller,
                     request);
+            consumer.hasRun = wasAwaited;
+            consumer.heardAtMillis = nowMillis;
             GroupConsumer earlier = holderOf(request.groupInstanceId()).orElse(null);
             if (earlier != null && state == State.STABLE && consumer.wantsTheSameAs(earlier, protocol)) {
                 return CompletableFuture.completedFuture(takePlaceOf(earlier, consumer, version, nowMillis));
             } else if (earlier != null) {
                 remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis);
+                onGone(earlier);
             }
             consumers.put(consumer.id, consumer);
         }
@@ -162,6 +176,8 @@ final class ConsumerGroup {
         consumer.heardAtMillis = nowMillis;
         consumers.remove(earlier.id);
         earlier.release();
+        onGone(earlier);
+        consumer.hasRun = true;
         var _ = isLeader ? consumers.putFirst(consumer.id, consumer) : consumers.put(consumer.id, consumer);
         consumer.charge();
         // An older client that heard that it leads would assign the partitions anew. So it is shown its earlier ID as
@@ -238,6 +254,18 @@ final class ConsumerGroup {
         rebalance(nowMillis);
     }
 
+    private void onGone(GroupConsumer consumer) {
+        if (consumer.hasRun) {
+            endRunIfNoneIsLeft(consumer.heardAtMillis);
+        }
+    }
+
+    private void endRunIfNoneIsLeft(long heardAtMillis) {
+        if (awaited.isEmpty() && consumers.values().stream().noneMatch(consumer -> consumer.hasRun)) {
+            onRunEnded.accept(heardAtMillis);
+        }
+    }
+
     /** Drops consumers that are silent or hold up a rebalance, and ends the joining once all have. */
     void onTime(long nowMillis) {
         for (GroupConsumer consumer : List.copyOf(consumers.values())) {
@@ -247,6 +275,7 @@ final class ConsumerGroup {
             if (consumer.isSilent(nowMillis)
                     || (isAwaited && nowMillis - stateSinceMillis > consumer.rebalanceTimeoutMillis())) {
                 remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+                onGone(consumer);
             }
         }
         if (state == State.JOINING
@@ -267,6 +296,7 @@ final class ConsumerGroup {
         List<JoinGroupResponseMember> all = membersForTheLeader();
         for (GroupConsumer consumer : consumers.values()) {
             consumer.assignment = new byte[0];
+            consumer.hasRun = true;
             consumer.answerJoin(
                     new JoinGroupResponseData()
                             .setGenerationId(generation)
@@ -346,6 +376,7 @@ final class ConsumerGroup {
 
     Errors leave(String id, @Nullable String instanceId, long nowMillis) {
         if (awaited.remove(id, instanceId)) {
+            endRunIfNoneIsLeft(Long.MAX_VALUE);
             return Errors.NONE;
         }
         GroupConsumer consumer = id.isEmpty() ? holderOf(instanceId).orElse(null) : consumers.get(id);
@@ -353,6 +384,7 @@ final class ConsumerGroup {
             return unknown(instanceId);
         }
         remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+        endRunIfNoneIsLeft(Long.MAX_VALUE);
         onTime(nowMillis);
         return Errors.NONE;
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class DoubtedOffsets {
     private static final String LOST_NOTE =
             "Not committed. A recovery has lost the records from here to the committed offset.";
     private static final String MOVED_NOTE = "Not committed. MirrorMaker has copied no offset, so this is the start.";
+    private static final String RUN_NOTE = "Not committed. The group's running consumers began here.";
     private static final String ADDED_NOTE =
             "Not committed. The partition was added to the topic, so this is the start.";
 
@@ -78,7 +80,7 @@ final class DoubtedOffsets {
     }
 
     /** Where a consumer goes on in these partitions. */
-    CompletableFuture<Resumed> resolve(List<TopicPartition> partitions) {
+    CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, Predicate<TopicPartition> hasJustBegun) {
         return positions
                 .warningsAbout(partitions, app.client())
                 .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
@@ -87,13 +89,15 @@ final class DoubtedOffsets {
                 .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
                 .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
                 .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
-                .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs));
+                .thenCompose(_ -> Futures.forEach(
+                        partitions.stream().filter(hasJustBegun.negate()).toList(), this::goOnIfRunning))
+                .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of()));
     }
 
     /** For tools, which would otherwise count the lag from a lost offset. */
     CompletableFuture<Resumed> withoutLosses(Bookmarks all) {
         return Futures.forEach(all.byPartition().keySet(), this::setBackIfLost)
-                .thenApply(_ -> new Resumed(all.with(starts), Map.of()));
+                .thenApply(_ -> new Resumed(all.with(starts), Map.of(), Map.of()));
     }
 
     /** What is to be noted where {@link #resolve} has found the group to be new. */
@@ -110,6 +114,26 @@ final class DoubtedOffsets {
                 .thenCompose(isCopied -> isCopied
                         ? startOf(asked).thenAccept(start -> starts.put(asked, new Bookmark(start, null, MOVED_NOTE)))
                         : CompletableFuture.completedFuture(null)));
+    }
+
+    /** See {@link FirstReads}. */
+    private CompletableFuture<Void> goOnIfRunning(TopicPartition asked) {
+        if (saved.byPartition().containsKey(asked) || starts.containsKey(asked)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long begunAt = positions.numberOf(TableNote.ofRunFrom(group, asked)) - 1;
+        if (begunAt < 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        TopicPartition partition = ReceiptTopics.partitionBehind(asked);
+        return unlessUnreadable(recoveries
+                .of(partition)
+                .thenCompose(last -> {
+                    long begunIn = positions.numberOf(TableNote.ofRunAt(group, asked.topic(), last.group())) - 1;
+                    return recoveries.keptUpTo(partition, begunAt, Math.max(0, begunIn), last.number());
+                })
+                .thenCombine(startUnlessDown(asked), Math::max)
+                .thenAccept(offset -> starts.put(asked, new Bookmark(offset, null, RUN_NOTE))));
     }
 
     /** After a loss, new records take the offsets of those that the group had read. */
@@ -199,15 +223,17 @@ final class DoubtedOffsets {
                     if (!begunTopics.contains(asked.topic())) {
                         firstStarts.put(TableNote.ofFirstStart(group, asked.topic()), topic.partitionCount());
                     }
+                    long countOfRun = positions.numberOf(TableNote.ofRun(group, asked.topic()));
                     return positions.isAddedSince(asked.topic(), topic, asked.partition())
-                            ? startOfAdded(asked)
+                                    || (countOfRun > 0 && asked.partition() >= countOfRun)
+                            ? startUnlessDown(asked)
                                     .thenAccept(start -> starts.put(asked, new Bookmark(start, null, ADDED_NOTE)))
                             : CompletableFuture.completedFuture(null);
                 }));
     }
 
-    /** The group's true position there is 0, so that will do while the partition's nodes are down and cannot say what has expired. */
-    private CompletableFuture<Long> startOfAdded(TopicPartition asked) {
+    /** It is 0 while the partition's nodes are down, and cannot say what has expired. */
+    private CompletableFuture<Long> startUnlessDown(TopicPartition asked) {
         return recoveries
                 .of(ReceiptTopics.partitionBehind(asked))
                 .thenCompose(last -> last.isConfirmed()

@@ -28,6 +28,9 @@ final class GroupConsumer {
     byte[] assignment = {};
     long heardAtMillis;
 
+    /** Whether it has been in a generation, here or at an earlier gateway. */
+    boolean hasRun;
+
     /** The answers that it waits for. While it does, it sends no heartbeats. */
     @Nullable
     CompletableFuture<JoinGroupResponseData> joining;

@@ -114,6 +114,7 @@ public final class GroupCoordinator {
     private final OfferedIds offeredIds = new OfferedIds();
     private final OffsetStore offsetStore;
     private final CopiedTopics copiedTopics;
+    private final FirstReads firstReads;
     private final Future<?> ticks;
     private boolean hasInherited;
     private long tickCount;
@@ -125,6 +126,7 @@ public final class GroupCoordinator {
         this.thread = thread;
         this.order = new StepQueue(thread);
         this.offsetStore = new OffsetStore(app, claim, thread);
+        this.firstReads = new FirstReads(app, offsetStore, thread);
         this.copiedTopics = new CopiedTopics(
                 app,
                 thread,
@@ -154,7 +156,11 @@ public final class GroupCoordinator {
         return CompletableFuture.completedFuture(topics).thenComposeAsync(copiedTopics::note, thread);
     }
 
-    private static long now() {
+    public FirstReads firstReads() {
+        return firstReads;
+    }
+
+    static long now() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
@@ -163,6 +169,7 @@ public final class GroupCoordinator {
             return;
         }
         inherit();
+        firstReads.onTick(claim.isValid());
         awaited.values().forEach(consumers -> consumers.onTime(now()));
         awaited.values().removeIf(AwaitedConsumers::isEmpty);
         groups.values().forEach(group -> group.onTime(now()));
@@ -172,6 +179,7 @@ public final class GroupCoordinator {
             groups.keySet().forEach(offsetStore::noteUseOf);
             offsetStore.renewIfDue();
             copiedTopics.retryFailed();
+            firstReads.tidy();
             groups.values().forEach(this::watchForGrowth);
         }
     }
@@ -348,7 +356,11 @@ public final class GroupCoordinator {
                 group(beat.groupId())
                         .heartbeat(beat, now())
                         .thenApply(outcome -> new HeartbeatResponseData().setErrorCode(outcome.code()));
-            case LeaveGroupRequestData _ -> onceStored(leave((LeaveGroupRequest) request));
+            case LeaveGroupRequestData leave ->
+                onceStored(leave((LeaveGroupRequest) request))
+                        .thenCombine(
+                                OffsetStore.forConsumers(offsetStore.whenWritten(leave.groupId())),
+                                (answer, _) -> answer);
             case OffsetCommitRequestData commit -> commit(commit, caller, offsets);
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request, caller);
             case DescribeGroupsRequestData names ->
@@ -384,7 +396,9 @@ public final class GroupCoordinator {
     }
 
     private ConsumerGroup unjoined(String name) {
-        return new ConsumerGroup(awaited.getOrDefault(ConsumerTrace.hashOf(name), new AwaitedConsumers()));
+        return new ConsumerGroup(
+                awaited.getOrDefault(ConsumerTrace.hashOf(name), new AwaitedConsumers()),
+                heardAtMillis -> firstReads.onRunEnded(name, heardAtMillis));
     }
 
     private ApiMessage leave(LeaveGroupRequest request) {
@@ -425,8 +439,13 @@ public final class GroupCoordinator {
     private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request, Caller caller) {
         return Futures.forEach(
                         request.groups(),
-                        asked -> offsetStore
-                                .resume(asked.groupId(), OffsetMessages.partitionsIn(asked), caller)
+                        asked -> firstReads
+                                .resume(
+                                        asked.groupId(),
+                                        groups.getOrDefault(asked.groupId(), new ConsumerGroup())
+                                                .generation(),
+                                        OffsetMessages.partitionsIn(asked),
+                                        caller)
                                 .thenApplyAsync(
                                         resumed -> {
                                             commitOrder.onTold(

@@ -23,6 +23,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.tallystick.client.TableNote;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -39,8 +40,12 @@ final class OffsetMessages {
      */
     record Commit(long offset, String note, int leaderEpoch) {}
 
-    /** Where a consumer goes on, with the epochs by which it can notice a later loss. */
-    record Resumed(Bookmarks bookmarks, Map<TopicPartition, Integer> leaderEpochs) {}
+    /**
+     * Where a consumer goes on, with the epochs by which it can notice a later loss.
+     *
+     * @param unstored the notes of its first start that have found no room
+     */
+    record Resumed(Bookmarks bookmarks, Map<TopicPartition, Integer> leaderEpochs, Map<TableNote, Integer> unstored) {}
 
     static Map<TopicPartition, Commit> commitsIn(OffsetCommitRequestData request) {
         var commits = new HashMap<TopicPartition, Commit>();

@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -86,28 +88,42 @@ final class OffsetStore {
                         (committed, saved) -> new GroupPositions(group, committed, saved.table()));
     }
 
-    /** Like {@link #read}, for a consumer that goes on in these partitions. It is given no offset by which it could skip records unawares. */
-    CompletableFuture<Resumed> resume(String group, List<TopicPartition> partitions, Caller caller) {
+    /**
+     * Like {@link #read}, for a consumer that goes on in these partitions. It is given no offset by which it could skip records unawares.
+     *
+     * @param hasJustBegun whether the group has had no rebalance since it began in a partition
+     */
+    CompletableFuture<Resumed> resume(
+            String group, List<TopicPartition> partitions, Caller caller, Predicate<TopicPartition> hasJustBegun) {
         return read(group)
                 .thenComposeAsync(
                         positions -> {
                             noteUseOf(group);
-                            return forConsumers(resolve(group, positions, partitions, caller));
+                            return forConsumers(resolve(group, positions, partitions, caller, hasJustBegun));
                         },
                         thread);
     }
 
     private CompletableFuture<Resumed> resolve(
-            String group, GroupPositions positions, List<TopicPartition> partitions, Caller caller) {
+            String group,
+            GroupPositions positions,
+            List<TopicPartition> partitions,
+            Caller caller,
+            Predicate<TopicPartition> hasJustBegun) {
         var doubted = new DoubtedOffsets(app, checked, this::isCopy, group, positions, caller);
         if (partitions.isEmpty()) {
             return deleted.leaveOutOf(positions.bookmarks()).thenCompose(doubted::withoutLosses);
         }
-        return doubted.resolve(partitions)
+        return doubted.resolve(partitions, hasJustBegun)
                 .thenComposeAsync(
                         resumed -> tableOf(group)
                                 .store(doubted.firstStarts(), caller.hasJoined())
-                                .thenApply(_ -> resumed),
+                                .thenComposeAsync(_ -> tableOf(group).read(), thread)
+                                .thenApply(table -> {
+                                    var unstored = new HashMap<>(doubted.firstStarts());
+                                    unstored.keySet().removeIf(note -> table.numberOf(note) > 0);
+                                    return new Resumed(resumed.bookmarks(), resumed.leaderEpochs(), unstored);
+                                }),
                         thread);
     }
 
@@ -120,7 +136,27 @@ final class OffsetStore {
     }
 
     CompletableFuture<Void> store(TableNote note) {
-        return forConsumers(tables.get(note.tableIndex()).store(Map.of(note, 1), true));
+        return store(Map.of(note, 1L));
+    }
+
+    /** Older notes make way for them. */
+    CompletableFuture<Void> store(Map<TableNote, Long> notes) {
+        Map<Integer, Map<TableNote, Long>> byTable = notes.entrySet().stream()
+                .collect(Collectors.groupingBy(
+                        note -> note.getKey().tableIndex(), Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        return forConsumers(Futures.forEach(
+                        byTable.entrySet(), its -> tables.get(its.getKey()).store(its.getValue(), true))
+                .thenApply(_ -> null));
+    }
+
+    /** Its next consumers begin where their own settings say. */
+    void endRunOf(String group) {
+        holdReadsUntil(tableOf(group).clearNotesOf(group, TableNote.Kind.RUN), group);
+    }
+
+    /** Completes once all that has been asked for of this group so far is stored, or has failed. */
+    CompletableFuture<?> whenWritten(String group) {
+        return committing.getOrDefault(group, CompletableFuture.completedFuture(null));
     }
 
     void noteUseOf(String group) {
@@ -238,7 +274,9 @@ final class OffsetStore {
                             return cleared;
                         },
                         (_, _, _) -> CommitFacts.NONE)
-                .thenCombine(forConsumers(tableOf(group).clearNotesOf(group)), (_, _) -> !cleared.isEmpty());
+                .thenCombine(
+                        forConsumers(tableOf(group).clearNotesOf(group, TableNote.Kind.values())),
+                        (_, _) -> !cleared.isEmpty());
     }
 
     private CompletableFuture<Void> change(
@@ -250,11 +288,15 @@ final class OffsetStore {
         CompletableFuture<Void> stored = tableOf(group)
                 .commit(group, fence.before(changes).thenCombine(ready, (saved, _) -> saved), changes, facts)
                 .thenCompose(_ -> fence.requireNotCrossed());
+        holdReadsUntil(stored, group);
+        return forConsumers(stored);
+    }
+
+    private void holdReadsUntil(CompletableFuture<Void> stored, String group) {
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);
         committing.put(group, ended);
         ended.thenRunAsync(() -> committing.remove(group, ended), thread);
-        return forConsumers(stored);
     }
 
     CompletableFuture<List<String>> names() {

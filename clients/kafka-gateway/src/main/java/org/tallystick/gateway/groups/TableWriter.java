@@ -179,7 +179,7 @@ final class TableWriter {
     }
 
     /** Completes once they are certified. One that the table has keeps its number, and costs no write. */
-    CompletableFuture<Void> store(Map<TableNote, Integer> notes, boolean displaces) {
+    CompletableFuture<Void> store(Map<TableNote, ? extends Number> notes, boolean displaces) {
         return read().thenComposeAsync(
                         known -> notes.keySet().stream().allMatch(note -> known.numberOf(note) > 0)
                                 ? CompletableFuture.completedFuture(null)
@@ -187,8 +187,11 @@ final class TableWriter {
                         thread);
     }
 
-    CompletableFuture<Void> clearNotesOf(String group) {
-        return edit((table, _) -> table.withoutNotesOf(group));
+    CompletableFuture<Void> clearNotesOf(String group, TableNote.Kind... kinds) {
+        StoredTable known = isWriting ? null : resultOf(held);
+        return known != null && known.table().withoutNotesOf(group, kinds).equals(known.table())
+                ? CompletableFuture.completedFuture(null)
+                : edit((table, _) -> table.withoutNotesOf(group, kinds));
     }
 
     private CompletableFuture<Void> edit(BiFunction<GroupTable, Long, GroupTable> edit) {
@@ -284,6 +287,9 @@ final class TableWriter {
                     app);
             commit.done.completeExceptionally(new InvalidCommitOffsetSizeException("The group's table is full."));
         }
-        return after.orElse(table);
+        return after.map(changed -> changed.withoutNotes(changes.keySet().stream()
+                        .filter(partition -> !stored.byPartition().containsKey(partition))
+                        .map(partition -> TableNote.ofRunFrom(commit.group, partition))))
+                .orElse(table);
     }
 }

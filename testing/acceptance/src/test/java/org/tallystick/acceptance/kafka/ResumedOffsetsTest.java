@@ -10,11 +10,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.GroupTable;
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.TableNote;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
@@ -376,7 +381,6 @@ class ResumedOffsetsTest {
 
     /** Like librdkafka in a partition from which it has had no record, this consumer commits nothing. */
     @Test
-    @KnownBug("GW-805")
     void aRunningGroupWithoutACommitKeepsItsPlaceWhenTheGatewayRestarts() throws IOException {
         client.createTopic(ORDERS.topic(), 1).join();
         var partition = new org.apache.kafka.common.TopicPartition(ORDERS.topic(), 0);
@@ -406,6 +410,98 @@ class ResumedOffsetsTest {
         }
 
         assertThat(starts).containsOnly(0L);
+    }
+
+    /** They have one client ID, as librdkafka's consumers do by default. */
+    @Test
+    void eachGroupGoesOnWhereItsOwnSettingHadItBegin() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        publish(3);
+        try (var late = new UncommittedReader("latest");
+                var early = new UncommittedReader("earliest")) {
+            try (var _ = gatewayOf(profile)) {
+                GatewayRig.until("both had read", () -> {
+                    publish(1);
+                    return List.of(late.poll(), early.poll()).equals(List.of(true, true));
+                });
+                assertThat(late.consumer.committed(late.consumer.assignment()).values())
+                        .containsOnlyNulls();
+            }
+            client.growTopic(ORDERS.topic(), 2).join();
+            try (var _ = gatewayOf(profile)) {
+                assertThat(offsetOf("latest", ORDERS)).isEqualTo(late.offsets.getFirst());
+                assertThat(offsetOf("latest", new TopicPartition(ORDERS.topic(), 1)))
+                        .isZero();
+                assertThat(offsetOf("earliest", ORDERS)).isEqualTo(-1);
+                late.consumer.close();
+                early.consumer.close();
+            }
+        }
+    }
+
+    @Test
+    void aGroupThatHasStoppedWithoutACommitBeginsAtTheEndAgain() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile)) {
+            try (var reader = new UncommittedReader("latest")) {
+                GatewayRig.until("it had read", () -> {
+                    publish(1);
+                    return reader.poll();
+                });
+            }
+
+            assertThat(offsetOf("latest", ORDERS)).isEqualTo(-1);
+        }
+    }
+
+    /** A member that never commits, of the group that is named after its {@code auto.offset.reset}. */
+    private final class UncommittedReader implements AutoCloseable {
+        final KafkaConsumer<String, String> consumer;
+        final List<Long> offsets = new ArrayList<>();
+
+        UncommittedReader(String reset) {
+            var settings = new HashMap<>(settingsOf("shared"));
+            settings.putAll(Map.of("group.id", reset, "auto.offset.reset", reset, "enable.auto.commit", false));
+            consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+            consumer.subscribe(List.of(ORDERS.topic()));
+        }
+
+        /** Returns whether it has had a record yet. */
+        boolean poll() {
+            consumer.poll(Duration.ofMillis(50)).forEach(record -> offsets.add(record.offset()));
+            return !offsets.isEmpty();
+        }
+
+        @Override
+        public void close() {
+            consumer.close();
+        }
+    }
+
+    @Test
+    void aGroupThatAssignsItselfPartitionsIsKnownToBeNewThoughAMonitorHasFilledTheNotes() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        publish(1);
+        client.growTopic(ORDERS.topic(), 2).join();
+        Map<TableNote, Integer> questions = IntStream.range(0, 3000)
+                .boxed()
+                .collect(Collectors.toMap(number -> TableNote.ofFirstStart(GROUP, "topic-" + number), _ -> 1));
+        try (var table = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(GROUP))) {
+            table.takeOver(last -> last.table().withNotes(questions, 1, true)).join();
+        }
+        try (var _ = gatewayOf(profile);
+                var consumer = consumer()) {
+            var first = Set.of(new org.apache.kafka.common.TopicPartition(ORDERS.topic(), 0));
+            consumer.assign(first);
+            consumer.committed(first, GatewayRig.PATIENCE);
+            consumer.seekToBeginning(first);
+            GatewayRig.poll(consumer, 1);
+        }
+
+        try (var _ = gatewayOf(profile)) {
+            commit(ORDERS.topic());
+            assertThat(resumedOffset(new TopicPartition(ORDERS.topic(), 1))).isEqualTo(-1);
+        }
     }
 
     private Map<String, Object> settingsOf(String clientId) {
@@ -494,15 +590,23 @@ class ResumedOffsetsTest {
     }
 
     private KafkaConsumer<String, String> consumer() {
+        return consumerOf(GROUP);
+    }
+
+    private KafkaConsumer<String, String> consumerOf(String group) {
         return new KafkaConsumer<>(
-                Map.of("bootstrap.servers", "127.0.0.1:" + port, "group.id", GROUP, "enable.auto.commit", false),
+                Map.of("bootstrap.servers", "127.0.0.1:" + port, "group.id", group, "enable.auto.commit", false),
                 new StringDeserializer(),
                 new StringDeserializer());
     }
 
     private long resumedOffset(TopicPartition partition) {
+        return offsetOf(GROUP, partition);
+    }
+
+    private long offsetOf(String group, TopicPartition partition) {
         var asked = new org.apache.kafka.common.TopicPartition(partition.topic(), partition.partition());
-        try (var consumer = consumer()) {
+        try (var consumer = consumerOf(group)) {
             var committed =
                     consumer.committed(Set.of(asked), GatewayRig.PATIENCE).get(asked);
             return committed == null ? -1 : committed.offset();

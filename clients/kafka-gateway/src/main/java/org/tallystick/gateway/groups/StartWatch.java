@@ -1,0 +1,177 @@
+package org.tallystick.gateway.groups;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.TopicPartition;
+
+/**
+ * Finds out which groups begin at a partition's end. No request says so: a consumer that is told of no offset looks the start or the end up
+ * on another connection, which names no group, and fetches there. It has no thread or clock. Thread-safe.
+ *
+ * <p>To look up the end shows nothing, as a consumer that begins at the start may do that too. A fetch from it does. Groups whose consumers
+ * have one {@link ClientName} are told in turn. If they cannot be, the end counts only once as many have fetched from it as were told.
+ */
+final class StartWatch {
+    /** How long a consumer may take to begin, before another group of its name is told. */
+    static final long TURN_MILLIS = 2000;
+
+    /** A consumer that looks nothing up for so long has an offset from its app. */
+    private static final long WATCH_MILLIS = 30_000;
+
+    private static final int MAX_ENTRIES = 32_768;
+
+    record EndStart(String group, TopicPartition partition, long offset) {}
+
+    private record Reader(String group, TopicPartition partition) {}
+
+    /** What one connection has been told of a partition. Each offset is negative if it has not asked for it. */
+    private static final class Lookups {
+        long end = -1;
+        long other = -1;
+        boolean hasBegunAtTheEnd;
+    }
+
+    /** The groups of one client name that have been told of no offset in one partition, and what has been looked up since. */
+    private static final class Round {
+        final Map<String, Integer> generationsByGroup = new HashMap<>(2);
+        final Map<Long, Lookups> byConnection = new HashMap<>(2);
+        long toldAtMillis;
+        long activeAtMillis;
+        boolean isSettled;
+
+        boolean isInItsTurn(long nowMillis) {
+            return nowMillis - toldAtMillis < TURN_MILLIS;
+        }
+    }
+
+    private final Map<ClientName, Map<TopicPartition, Round>> rounds = new HashMap<>();
+
+    /** The generation in which each has begun. */
+    private final SequencedMap<Reader, Integer> begun = new LinkedHashMap<>();
+
+    /** Whether no other group of that client name is about to begin in one of these. */
+    synchronized boolean isTurnOf(
+            String group, ClientName client, Collection<TopicPartition> partitions, long nowMillis) {
+        return partitions.stream()
+                .map(partition -> roundOf(client, partition))
+                .noneMatch(round -> round != null
+                        && !round.isSettled
+                        && round.isInItsTurn(nowMillis)
+                        && !round.generationsByGroup.containsKey(group));
+    }
+
+    /** Call it before a member is told that its group has no offset in these. */
+    synchronized void onToldOfNone(
+            String group, int generation, ClientName client, Collection<TopicPartition> partitions, long nowMillis) {
+        int room = MAX_ENTRIES - rounds.values().stream().mapToInt(Map::size).sum();
+        for (TopicPartition partition : partitions) {
+            if (!begun.containsKey(new Reader(group, partition)) && room-- > 0) {
+                Round round = rounds.computeIfAbsent(client, _ -> new HashMap<>())
+                        .compute(partition, (_, last) -> last == null || last.isSettled ? new Round() : last);
+                round.generationsByGroup.put(group, generation);
+                round.toldAtMillis = nowMillis;
+                round.activeAtMillis = nowMillis;
+            }
+        }
+    }
+
+    synchronized boolean watches(ClientName client) {
+        return rounds.containsKey(client);
+    }
+
+    synchronized boolean hasBegunIn(int generation, String group, TopicPartition partition) {
+        return Objects.equals(begun.get(new Reader(group, partition)), generation);
+    }
+
+    /** @param end negative if the look-up has failed */
+    synchronized List<EndStart> onEndLookedUp(
+            ClientName client, long connection, TopicPartition partition, long end, long nowMillis) {
+        Round round = roundOf(client, partition);
+        if (round == null || round.isSettled) {
+            return List.of();
+        }
+        round.activeAtMillis = nowMillis;
+        Lookups its = round.byConnection.computeIfAbsent(connection, _ -> new Lookups());
+        if (!its.hasBegunAtTheEnd) {
+            its.end = end;
+        }
+        // Nothing lies before this end, so it takes no fetch to show that the group may go on there.
+        return end == 0 ? onFetch(client, connection, partition, 0) : List.of();
+    }
+
+    /** For the start, or a time. Returns the groups that another consumer of that name may just have been taken for. */
+    synchronized Set<String> onOtherLookedUp(
+            ClientName client, long connection, TopicPartition partition, long offset, long nowMillis) {
+        Round round = roundOf(client, partition);
+        if (round == null || (round.isSettled && !round.isInItsTurn(nowMillis))) {
+            return Set.of();
+        }
+        Lookups its = round.byConnection.computeIfAbsent(connection, _ -> new Lookups());
+        its.other = offset;
+        return round.isSettled && !its.hasBegunAtTheEnd ? Set.copyOf(round.generationsByGroup.keySet()) : Set.of();
+    }
+
+    synchronized List<EndStart> onFetch(ClientName client, long connection, TopicPartition partition, long offset) {
+        Round round = roundOf(client, partition);
+        Lookups its = round == null || round.isSettled ? null : round.byConnection.get(connection);
+        if (round == null || its == null || its.hasBegunAtTheEnd || offset < 0) {
+            return List.of();
+        }
+        if (offset == its.end) {
+            its.hasBegunAtTheEnd = true;
+        } else if (offset == its.other) {
+            settle(round, partition);
+            round.generationsByGroup.clear();
+            return List.of();
+        } else {
+            // It was reading already, and has only measured its lag.
+            round.byConnection.remove(connection);
+        }
+        return startsIfAllHaveBegun(round, partition);
+    }
+
+    private List<EndStart> startsIfAllHaveBegun(Round round, TopicPartition partition) {
+        List<Long> ends = round.byConnection.values().stream()
+                .filter(each -> each.hasBegunAtTheEnd)
+                .map(each -> each.end)
+                .sorted()
+                .toList();
+        if (ends.size() < round.generationsByGroup.size()
+                || round.byConnection.values().stream().anyMatch(each -> each.other >= 0 && !each.hasBegunAtTheEnd)) {
+            return List.of();
+        }
+        settle(round, partition);
+        return round.generationsByGroup.keySet().stream()
+                .map(group -> new EndStart(group, partition, ends.getFirst()))
+                .toList();
+    }
+
+    private void settle(Round round, TopicPartition partition) {
+        round.isSettled = true;
+        round.generationsByGroup.forEach((group, generation) -> begun.put(new Reader(group, partition), generation));
+        while (begun.size() > MAX_ENTRIES) {
+            begun.pollFirstEntry();
+        }
+    }
+
+    private @Nullable Round roundOf(ClientName client, TopicPartition partition) {
+        return rounds.getOrDefault(client, Map.of()).get(partition);
+    }
+
+    synchronized void forget(String group) {
+        begun.keySet().removeIf(reader -> reader.group.equals(group));
+        rounds.values().forEach(its -> its.values().removeIf(round -> round.generationsByGroup.containsKey(group)));
+    }
+
+    synchronized void onTime(long nowMillis) {
+        rounds.values().forEach(its -> its.values().removeIf(round -> nowMillis - round.activeAtMillis > WATCH_MILLIS));
+        rounds.values().removeIf(Map::isEmpty);
+    }
+}

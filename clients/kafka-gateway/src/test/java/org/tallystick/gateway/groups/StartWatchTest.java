@@ -1,0 +1,64 @@
+package org.tallystick.gateway.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.groups.StartWatch.EndStart;
+
+class StartWatchTest {
+    private static final ClientName CLIENT = new ClientName("desk", "rdkafka");
+    private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+
+    private final StartWatch watch = new StartWatch();
+
+    private void tell(String group) {
+        watch.onToldOfNone(group, 1, CLIENT, List.of(ORDERS), 0);
+    }
+
+    private List<EndStart> beginAtTheEnd(long connection, long end) {
+        assertThat(watch.onEndLookedUp(CLIENT, connection, ORDERS, end, 0)).isEmpty();
+        return watch.onFetch(CLIENT, connection, ORDERS, end);
+    }
+
+    @Test
+    void aConsumerThatLooksUpTheEndAndReadsFromTheStartHasNotBegunAtTheEnd() {
+        tell("billing");
+        watch.onEndLookedUp(CLIENT, 1, ORDERS, 7, 0);
+        watch.onOtherLookedUp(CLIENT, 1, ORDERS, 0, 0);
+
+        assertThat(watch.onFetch(CLIENT, 1, ORDERS, 0)).isEmpty();
+        tell("billing");
+        assertThat(beginAtTheEnd(1, 7)).as("once it has caught up").isEmpty();
+    }
+
+    @Test
+    void groupsOfOneClientNameTakeTurns() {
+        tell("billing");
+
+        assertThat(watch.isTurnOf("audit", CLIENT, List.of(ORDERS), 1)).isFalse();
+        assertThat(beginAtTheEnd(1, 7)).containsExactly(new EndStart("billing", ORDERS, 7));
+        assertThat(watch.isTurnOf("audit", CLIENT, List.of(ORDERS), 1)).isTrue();
+    }
+
+    @Test
+    void thoseThatWereToldTogetherGetTheLowestEndOnceAllHaveBegun() {
+        tell("billing");
+        tell("audit");
+
+        assertThat(beginAtTheEnd(1, 7)).isEmpty();
+        assertThat(beginAtTheEnd(2, 9)).map(EndStart::offset).containsExactly(7L, 7L);
+    }
+
+    @Test
+    void aStrangerThatBeginsAtTheEndIsNotTakenForAGroupThatBeginsAtTheStart() {
+        tell("billing");
+        beginAtTheEnd(1, 7);
+
+        assertThat(watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0, 1)).containsExactly("billing");
+        tell("audit");
+        watch.onOtherLookedUp(CLIENT, 3, ORDERS, 0, 1);
+        assertThat(beginAtTheEnd(4, 7)).isEmpty();
+    }
+}
