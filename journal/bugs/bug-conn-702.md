@@ -10,6 +10,9 @@
 
 **Tests.** The script that showed it. `OffsetsAcrossGroupsTest#norDoesOneThatHasOnlyAskedForItsOffsetOrCommitsALostOneAfterwards` has the check by an epoch.
 
-**Cost.** None.
+**Clients that check no epoch** could still be given the lost offset. One that assigns itself partitions is now told to ask again until a quorum confirms the last recovery.
+A member is answered at once, so that its partitions in other groups of nodes go on. `RecoveryWatch` ends its generation when a later recovery shows, and it then asks again. The same watch covers members of kafkajs, aiokafka and kafka-python that run through a recovery and never commit.
+librdkafka counts as checking only if the offset was committed with an epoch, as its releases before 2.1 do neither.
+`OffsetsAcrossGroupsTest#suchAConsumerThatStartsWhileTooFewAnswerIsNotLeftWithALostOffset` shows both.
 
-**What remains.** A client that checks no epoch, and assigns itself partitions, can still be given the lost offset during such a stall. To have it wait for a quorum was not tried.
+**Cost.** Such a consumer that assigns itself partitions gets none of the offsets of one request while the nodes of any of them lack a quorum.

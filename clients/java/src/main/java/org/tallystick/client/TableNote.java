@@ -10,7 +10,7 @@ import org.tallystick.ledger.crypto.MerkleTree;
  * <p>It is stored as a row without positions, whose count of saves is the number. Format level 2 carries such a row along, and takes it for
  * no group.
  *
- * @param part which part of the topic it is about, or empty
+ * @param part what else it is about, or empty
  */
 public record TableNote(Kind kind, String group, String topic, String part) {
     /** In one table. Beyond that the oldest makes way, since groups with throwaway names come in any number. */
@@ -25,6 +25,9 @@ public record TableNote(Kind kind, String group, String topic, String part) {
 
         /** The group comes from another Kafka cluster. */
         MOVED_GROUP('m', MAX_OF_A_KIND),
+
+        /** Clients with that ID move groups. */
+        MOVER('v', MAX_OF_A_KIND),
 
         /** The topic's records are copies from elsewhere. */
         COPIED_TOPIC('c', MAX_OF_A_KIND);
@@ -69,6 +72,10 @@ public record TableNote(Kind kind, String group, String topic, String part) {
 
     public static TableNote ofMovedGroup(String group) {
         return new TableNote(Kind.MOVED_GROUP, group, "", "");
+    }
+
+    public static TableNote ofMover(String clientId) {
+        return new TableNote(Kind.MOVER, "", "", clientId);
     }
 
     public static TableNote ofCopiedTopic(String topic) {

@@ -161,7 +161,9 @@ final class RequestRouter implements RequestHandler {
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> describeTopics(metadata, software);
             case DescribeClusterRequest _ -> clusterFor(software, request).thenApply(shown -> shown.describe(app));
-            case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), clientId, create);
+            case CreateTopicsRequest create ->
+                TopicAdmin.create(app, memory.user(), clientId, create)
+                        .thenCombine(shared.coordinator.noteMover(create, clientId), (answer, _) -> answer);
             case CreatePartitionsRequest grow -> PartitionAdmin.grow(app, grow);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> TopicAdmin.proposeDeletion(app, delete);

@@ -50,6 +50,8 @@ final class ConsumerGroup {
     }
 
     private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
+    final RecoveryWatch recoveries = new RecoveryWatch();
+
     private final AwaitedConsumers awaited;
     private final LongConsumer onRunEnded;
     private State state = State.EMPTY;
@@ -391,6 +393,7 @@ final class ConsumerGroup {
 
     /** Its consumers lose their partitions, whatever their assignor, and so ask for their offsets again. */
     void endGeneration(long nowMillis) {
+        recoveries.clear();
         generation++;
         rebalance(nowMillis);
     }

@@ -24,8 +24,10 @@ import org.tallystick.gateway.fetch.LeaderEpochs;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.LastRecoveries;
 import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.ledger.governance.Right;
@@ -58,6 +60,7 @@ final class DoubtedOffsets {
     private final Set<String> begunTopics;
     private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
     private final Map<TopicPartition, Integer> leaderEpochs = new ConcurrentHashMap<>();
+    private final Set<RecoveryWatch.Premise> premises = ConcurrentHashMap.newKeySet();
     private final Map<TableNote, Integer> firstStarts = new ConcurrentHashMap<>();
 
     DoubtedOffsets(
@@ -86,18 +89,19 @@ final class DoubtedOffsets {
                 .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
+                .thenCompose(_ -> Futures.forEach(partitions, this::watchForItsConsumer))
                 .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
                 .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
                 .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
                 .thenCompose(_ -> Futures.forEach(
                         partitions.stream().filter(hasJustBegun.negate()).toList(), this::goOnIfRunning))
-                .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of()));
+                .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of(), List.copyOf(premises)));
     }
 
     /** For tools, which would otherwise count the lag from a lost offset. */
     CompletableFuture<Resumed> withoutLosses(Bookmarks all) {
         return Futures.forEach(all.byPartition().keySet(), this::setBackIfLost)
-                .thenApply(_ -> new Resumed(all.with(starts), Map.of(), Map.of()));
+                .thenApply(_ -> new Resumed(all.with(starts), Map.of(), Map.of(), List.of()));
     }
 
     /** What is to be noted where {@link #resolve} has found the group to be new. */
@@ -134,6 +138,35 @@ final class DoubtedOffsets {
                 })
                 .thenCombine(startUnlessDown(asked), Math::max)
                 .thenAccept(offset -> starts.put(asked, new Bookmark(offset, null, RUN_NOTE))));
+    }
+
+    /**
+     * A consumer that checks no {@link LeaderEpochs} cannot find out later that its offset was lost. A member can be made to ask again. Any
+     * other is given its offset only on a quorum's word.
+     */
+    private CompletableFuture<Void> watchForItsConsumer(TopicPartition asked) {
+        TopicPartition partition = ReceiptTopics.partitionBehind(asked);
+        boolean mayCheck = LeaderEpochs.areCheckedBy(caller.software());
+        // Early releases of librdkafka do not, and they commit no epoch.
+        if (caller.software() == ClientSoftware.JAVA
+                || (mayCheck && positions.factsOf(asked).isItsConsumersWord())
+                || !Names.isValid(partition.topic())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (caller.hasJoined()) {
+            return unlessUnreadable(recoveries.of(partition).thenAccept(last -> {
+                if (!mayCheck || !last.isConfirmed()) {
+                    premises.add(new RecoveryWatch.Premise(partition, last));
+                }
+            }));
+        }
+        return !saved.byPartition().containsKey(asked)
+                ? CompletableFuture.completedFuture(null)
+                : unlessUnreadable(recoveries.awaitOf(partition).thenAccept(last -> {
+                    if (!last.isConfirmed()) {
+                        throw KafkaErrors.timedOut();
+                    }
+                }));
     }
 
     /** After a loss, new records take the offsets of those that the group had read. */

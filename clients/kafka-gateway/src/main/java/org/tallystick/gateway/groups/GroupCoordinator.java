@@ -46,13 +46,13 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.tallystick.client.TableNote;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -115,6 +115,7 @@ public final class GroupCoordinator {
     private final OffsetStore offsetStore;
     private final CopiedTopics copiedTopics;
     private final FirstReads firstReads;
+    private final MovedGroups movedGroups;
     private final Future<?> ticks;
     private boolean hasInherited;
     private long tickCount;
@@ -127,11 +128,13 @@ public final class GroupCoordinator {
         this.order = new StepQueue(thread);
         this.offsetStore = new OffsetStore(app, claim, thread);
         this.firstReads = new FirstReads(app, offsetStore, thread);
+        this.movedGroups = new MovedGroups(offsetStore, thread);
         this.copiedTopics = new CopiedTopics(
                 app,
                 thread,
-                note -> OffsetStore.forConsumers(
-                        claim.confirmed().thenComposeAsync(_ -> offsetStore.store(note), thread)));
+                note -> OffsetStore.forConsumers(claim.confirmed()
+                        .thenComposeAsync(
+                                _ -> offsetStore.store(Map.of(note, 1L, MovedGroups.ANY_KNOWN_COPY, 1L)), thread)));
         this.ticks = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -154,6 +157,20 @@ public final class GroupCoordinator {
         List<String> topics =
                 request.data().topicData().stream().map(TopicProduceData::name).toList();
         return CompletableFuture.completedFuture(topics).thenComposeAsync(copiedTopics::note, thread);
+    }
+
+    /** Completes once it is stored that this client moves groups, if only its request shows that. */
+    public CompletableFuture<Void> noteMover(CreateTopicsRequest request, String clientId) {
+        List<String> clusters = request.data().topics().stream()
+                .flatMap(topic -> MirrorMakerIds.clusterCheckpointedIn(topic.name()).stream())
+                .toList();
+        if (clusters.isEmpty() || MirrorMakerIds.movesGroups(clientId)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return claim.standsBy()
+                ? CompletableFuture.failedFuture(Errors.NOT_CONTROLLER.exception())
+                : OffsetStore.forConsumers(
+                        claim.confirmed().thenComposeAsync(_ -> movedGroups.noteMover(clientId, clusters), thread));
     }
 
     public FirstReads firstReads() {
@@ -181,6 +198,9 @@ public final class GroupCoordinator {
             copiedTopics.retryFailed();
             firstReads.tidy();
             groups.values().forEach(this::watchForGrowth);
+            groups.values()
+                    .forEach(
+                            group -> group.recoveries.look(app.recoveries(), thread, () -> group.endGeneration(now())));
         }
     }
 
@@ -395,6 +415,11 @@ public final class GroupCoordinator {
         return groups.computeIfAbsent(name, this::unjoined);
     }
 
+    /** An empty one, which is not kept, if nobody has joined. */
+    private ConsumerGroup activeGroup(String name) {
+        return groups.getOrDefault(name, new ConsumerGroup());
+    }
+
     private ConsumerGroup unjoined(String name) {
         return new ConsumerGroup(
                 awaited.getOrDefault(ConsumerTrace.hashOf(name), new AwaitedConsumers()),
@@ -429,8 +454,8 @@ public final class GroupCoordinator {
                         .commit(request, offsets.bookmarks, commits, caller)
                         .whenComplete((_, error) -> {
                             if (error != null && KafkaErrors.codeOf(error) == Errors.ILLEGAL_GENERATION.code()) {
-                                thread.execute(() -> groups.getOrDefault(request.groupId(), new ConsumerGroup())
-                                        .endGeneration(now()));
+                                thread.execute(
+                                        () -> activeGroup(request.groupId()).endGeneration(now()));
                             }
                         })
                         .thenApply(_ -> answer);
@@ -442,12 +467,12 @@ public final class GroupCoordinator {
                         asked -> firstReads
                                 .resume(
                                         asked.groupId(),
-                                        groups.getOrDefault(asked.groupId(), new ConsumerGroup())
-                                                .generation(),
+                                        activeGroup(asked.groupId()).generation(),
                                         OffsetMessages.partitionsIn(asked),
                                         caller)
                                 .thenApplyAsync(
                                         resumed -> {
+                                            resumed.premises().forEach(activeGroup(asked.groupId()).recoveries::add);
                                             commitOrder.onTold(
                                                     asked.groupId(), OffsetMessages.partitionsIn(asked), caller);
                                             return OffsetMessages.answerTo(asked, resumed);
@@ -459,10 +484,10 @@ public final class GroupCoordinator {
     }
 
     private CompletableFuture<DescribedGroup> describe(String name, Caller caller) {
-        return MirrorMakerIds.movesGroups(caller.clientId)
-                ? describe(name)
-                        .thenCombine(offsetStore.store(TableNote.ofMovedGroup(name)), (described, _) -> described)
-                : describe(name);
+        return describe(name)
+                .thenCombine(
+                        OffsetStore.forConsumers(movedGroups.onDescribed(name, caller.clientId)),
+                        (described, _) -> described);
     }
 
     private CompletableFuture<DescribedGroup> describe(String name) {

@@ -44,8 +44,13 @@ final class OffsetMessages {
      * Where a consumer goes on, with the epochs by which it can notice a later loss.
      *
      * @param unstored the notes of its first start that have found no room
+     * @param premises of the offsets whose loss the consumer would not notice
      */
-    record Resumed(Bookmarks bookmarks, Map<TopicPartition, Integer> leaderEpochs, Map<TableNote, Integer> unstored) {}
+    record Resumed(
+            Bookmarks bookmarks,
+            Map<TopicPartition, Integer> leaderEpochs,
+            Map<TableNote, Integer> unstored,
+            List<RecoveryWatch.Premise> premises) {}
 
     static Map<TopicPartition, Commit> commitsIn(OffsetCommitRequestData request) {
         var commits = new HashMap<TopicPartition, Commit>();

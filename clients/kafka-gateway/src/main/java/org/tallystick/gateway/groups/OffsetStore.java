@@ -110,7 +110,8 @@ final class OffsetStore {
             List<TopicPartition> partitions,
             Caller caller,
             Predicate<TopicPartition> hasJustBegun) {
-        var doubted = new DoubtedOffsets(app, checked, this::isCopy, group, positions, caller);
+        var doubted = new DoubtedOffsets(
+                app, checked, topic -> MovedGroups.mayBeACopy(topic, this::has), group, positions, caller);
         if (partitions.isEmpty()) {
             return deleted.leaveOutOf(positions.bookmarks()).thenCompose(doubted::withoutLosses);
         }
@@ -122,16 +123,16 @@ final class OffsetStore {
                                 .thenApply(table -> {
                                     var unstored = new HashMap<>(doubted.firstStarts());
                                     unstored.keySet().removeIf(note -> table.numberOf(note) > 0);
-                                    return new Resumed(resumed.bookmarks(), resumed.leaderEpochs(), unstored);
+                                    return new Resumed(
+                                            resumed.bookmarks(), resumed.leaderEpochs(), unstored, resumed.premises());
                                 }),
                         thread);
     }
 
     /** Any thread may call it. */
-    private CompletableFuture<Boolean> isCopy(String topic) {
-        var note = TableNote.ofCopiedTopic(topic);
+    CompletableFuture<Boolean> has(TableNote note) {
         return CompletableFuture.completedFuture(tables.get(note.tableIndex()))
-                .thenComposeAsync(TableWriter::read, thread)
+                .thenComposeAsync(TableWriter::peek, thread)
                 .thenApply(table -> table.numberOf(note) > 0);
     }
 

@@ -114,6 +114,18 @@ final class TableWriter {
         return (held == null ? store.readPositions() : readKept()).thenApply(GroupTable::groups);
     }
 
+    /** For notes, which only the claim's holder writes. Like {@link #groups}, it takes no table over. */
+    CompletableFuture<GroupTable> peek() {
+        return held == null ? seen().thenApply(StoredTable::table) : read();
+    }
+
+    private CompletableFuture<StoredTable> seen() {
+        if (seen == null || seen.isCompletedExceptionally()) {
+            seen = store.read();
+        }
+        return seen;
+    }
+
     private static @Nullable StoredTable resultOf(@Nullable CompletableFuture<StoredTable> table) {
         return table != null && table.state() == Future.State.SUCCESS ? table.resultNow() : null;
     }
@@ -129,9 +141,7 @@ final class TableWriter {
     void renewIfDue() {
         if (held != null && !held.isCompletedExceptionally()) {
             writeWaiting();
-        } else if (seen == null || seen.isCompletedExceptionally()) {
-            seen = store.read();
-        } else if (isDue(resultOf(seen))) {
+        } else if (isDue(resultOf(seen()))) {
             var _ = held();
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,16 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -148,6 +159,74 @@ class OffsetsAcrossGroupsTest {
         assertThat(fetchWithoutEpochs(10).errorCode()).isNotZero();
     }
 
+    @Test
+    void suchAConsumerThatStartsWhileTooFewAnswerIsNotLeftWithALostOffset() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        commit("billing", 10);
+        List<LocalNode> down = nodesOfGroup(1);
+        try (var member = new RawKafkaClient(rig.port);
+                var assigning = new RawKafkaClient(rig.port)) {
+            down.forEach(LocalNode::kill);
+            GatewayRig.until(
+                    "the last word of a quorum was too old to go by",
+                    () -> offsetFor(assigning) == Errors.NOT_COORDINATOR);
+            HeartbeatRequestData beat = join(member, "billing");
+            assertThat(offsetFor(member))
+                    .as("a member, whose other partitions must not wait")
+                    .isEqualTo(10);
+            down.forEach(LocalNode::start);
+            BackupsOfGroupOne.restoreAndRecover(rig);
+
+            GatewayRig.until(
+                    "the member was told to ask again",
+                    () -> ask(member, beat).errorCounts().containsKey(Errors.ILLEGAL_GENERATION));
+            GatewayRig.until("the other had an answer", () -> offsetFor(assigning) instanceof Integer);
+            assertThat(List.of(offsetFor(member), offsetFor(assigning))).containsOnly(5);
+        }
+    }
+
+    private static HeartbeatRequestData join(RawKafkaClient client, String group) {
+        var join = new JoinGroupRequestData()
+                .setGroupId(group)
+                .setProtocolType("consumer")
+                .setSessionTimeoutMs(400_000)
+                .setRebalanceTimeoutMs(400_000);
+        join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
+        var joined = ((JoinGroupResponse) ask(client, join)).data();
+        return new HeartbeatRequestData()
+                .setGroupId(group)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId());
+    }
+
+    /** The offset, or the error. */
+    private static Object offsetFor(RawKafkaClient client) {
+        var topic = new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                .setName(TOPIC)
+                .setPartitionIndexes(List.of(0));
+        var answer = ((OffsetFetchResponse) ask(
+                        client,
+                        new OffsetFetchRequestData().setGroupId("billing").setTopics(List.of(topic))))
+                .data();
+        return answer.errorCode() != 0
+                ? Errors.forCode(answer.errorCode())
+                : (int) answer.topics().getFirst().partitions().getFirst().committedOffset();
+    }
+
+    private static AbstractResponse ask(RawKafkaClient client, ApiMessage request) {
+        short version = 3;
+        try {
+            client.send(RawKafkaClient.encode(request, version));
+            return AbstractResponse.parseResponse(
+                    client.receive(), new RequestHeader(ApiKeys.forId(request.apiKey()), version, "", 1));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private PartitionData fetchWithoutEpochs(long offset) throws IOException {
         var wanted = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1);
         var request = new FetchRequestData()
@@ -165,9 +244,7 @@ class OffsetsAcrossGroupsTest {
         publish(5);
         BackupsOfGroupOne.backUp(rig);
         publish(5);
-        List<LocalNode> down = rig.exchange.local().nodes().stream()
-                .filter(node -> node.group() == 1)
-                .toList();
+        List<LocalNode> down = nodesOfGroup(1);
         down.forEach(LocalNode::kill);
         rig.killAndRestartGateway();
         commit("billing", 10);
@@ -184,9 +261,7 @@ class OffsetsAcrossGroupsTest {
         publish(2);
         commit("billing", 1);
         rig.client.growTopic(new GrowTopic(TOPIC, 2, List.of(1))).join();
-        List<LocalNode> down = rig.exchange.local().nodes().stream()
-                .filter(node -> node.group() == 1)
-                .toList();
+        List<LocalNode> down = nodesOfGroup(1);
         down.forEach(LocalNode::kill);
         try {
             assertThat(List.of(resumed("billing", 0), resumed("billing", 1))).containsExactly(1L, 0L);
@@ -264,9 +339,7 @@ class OffsetsAcrossGroupsTest {
     void aGroupsSubscriberReadsOnWhileItsSaveWaitsForOtherNodes() {
         createTopicIn(1);
         assertThat(rig.client.briefRegister("any").group().join()).isOne();
-        List<LocalNode> down = rig.exchange.local().nodes().stream()
-                .filter(node -> node.group() == 0)
-                .toList();
+        List<LocalNode> down = nodesOfGroup(0);
         try (GroupSubscriber share = rig.client.joinGroup("billing", TOPIC, Start.earliest());
                 var publisher = rig.client.newPublisher(PublisherOptions.DEFAULT)) {
             // Only a save that follows another is sent without a question, and so waits for its whole timeout.
@@ -289,6 +362,12 @@ class OffsetsAcrossGroupsTest {
             }
             assertThat(save).succeedsWithin(GatewayRig.PATIENCE);
         }
+    }
+
+    private List<LocalNode> nodesOfGroup(int group) {
+        return rig.exchange.local().nodes().stream()
+                .filter(node -> node.group() == group)
+                .toList();
     }
 
     private void createTopicIn(int group) {

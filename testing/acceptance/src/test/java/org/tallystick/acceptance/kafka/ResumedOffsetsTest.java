@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -53,7 +54,6 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AppSet;
@@ -328,18 +328,27 @@ class ResumedOffsetsTest {
     /** The client IDs are those of MirrorMaker 4.4, which copies no offset for a group that is far behind. */
     @Test
     void aGroupThatMirrorMakerHasMovedReadsTheCopiesFromTheirStart() throws Exception {
-        assertThatAMovedGroupStartsAtTheCopies(
+        long elsewhere = assertThatAMovedGroupStartsAtTheCopies(
                 "connector-producer-MirrorSourceConnector-0",
                 "customs->exchange|MirrorCheckpointConnector-0|checkpoint-target-admin");
+
+        assertThat(elsewhere).isEqualTo(-1);
     }
 
-    @KnownBug("KC-1")
+    @Test
+    void alsoIfItIsAnEarlyReleaseThatNamesNoAdminClient() throws Exception {
+        assertThat(assertThatAMovedGroupStartsAtTheCopies(
+                        "connector-producer-MirrorSourceConnector-0", "adminclient-7"))
+                .isEqualTo(-1);
+    }
+
     @Test
     void alsoIfItsClientsHaveOtherNames() throws Exception {
         assertThatAMovedGroupStartsAtTheCopies("copier", "mover");
     }
 
-    private void assertThatAMovedGroupStartsAtTheCopies(String producerId, String adminId) throws Exception {
+    /** Returns the offset that it is given in a topic that is no copy. */
+    private long assertThatAMovedGroupStartsAtTheCopies(String producerId, String adminId) throws Exception {
         var notCopied = new TopicPartition("native", 0);
         client.createTopic(ORDERS.topic(), 1).join();
         client.createTopic(notCopied.topic(), 1).join();
@@ -352,12 +361,16 @@ class ResumedOffsetsTest {
                     .as("of a group that the old cluster does not have")
                     .isEqualTo(-1);
 
+            admin.createTopics(List.of(
+                            new NewTopic(exchange.roster().memberName(0) + ".checkpoints.internal", 1, (short) 1)))
+                    .all()
+                    .get();
             admin.describeConsumerGroups(List.of(GROUP)).all().get();
         }
 
         try (var _ = gatewayOf(profile)) {
             assertThat(resumedOffset(ORDERS)).isZero();
-            assertThat(resumedOffset(notCopied)).isEqualTo(-1);
+            return resumedOffset(notCopied);
         }
     }
 
