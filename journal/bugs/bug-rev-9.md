@@ -18,6 +18,6 @@ The new count of `cuts.js` was 0 in two full checks. It was 8 once, and so faile
 
 **Test.** `ProducersWithoutIdempotenceTest#aJavaProducerKeepsItsOrderThroughAStallThatIsShorterThanItsTimeout` fails without the fix.
 
-**What failed.** The first version held the batch on every connection. Answers go out in order, so an outage of one group of nodes then stopped that producer in the others, and `OneGroupDownTest` failed. A connection that uses several groups is therefore still refused early, which is the open bug GW-701. Refusing only a batch that waits alone was considered, but the next may already be on its way.
+**What failed.** The first version held the batch on every connection. Answers go out in order, so an outage of one group of nodes then stopped that producer in the others, and `OneGroupDownTest` failed. A connection that uses several groups is therefore still refused early, which was [GW-701](bug-gw-701.md). Refusing only a batch that waits alone was considered, but the next may already be on its way.
 
 **What no broker can do.** With the fix and the first version of the story, one producer of three was still reordered and doubled. Its requests had waited through all four stalls, and so beyond the timeout of 30 s that the story meant to stay under. After a timeout or a broken connection the client itself reverses what was under way. Those batches carry no numbers, and nothing in them says which came first.

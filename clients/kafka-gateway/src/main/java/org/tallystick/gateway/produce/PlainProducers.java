@@ -1,5 +1,8 @@
 package org.tallystick.gateway.produce;
 
+import org.tallystick.gateway.wire.ClientSoftware;
+import java.util.concurrent.TimeUnit;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +29,7 @@ import org.tallystick.ledger.log.Limits;
  * <p>A batch that has timed out, or whose connection has closed, is not sent. It cannot be withdrawn from the client library, so it waits here until that needs it.
  *
  * <p>No batch is sent that may have been on its way when an earlier one for its partition was refused. Its connection is ended, and
- * the client then sends both again, in order.
+ * the client then sends both again, in order. Java's client would not, so {@link RetryOrder} sorts what it sends again after an outage.
  *
  * <p>The producers' thread does all but {@link #connect} and {@link #publish}.
  */
@@ -36,11 +39,14 @@ final class PlainProducers {
 
     private static final int MAX_REFUSED_PARTITIONS = 1024;
 
+    private static final long TURN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** What the batches of one connection share. */
     static final class Connection {
         private final StepQueue order;
         private final Runnable hangUp;
         private final Map<TopicPartition, Long> refusedAtNanos = new HashMap<>();
+        private final Map<TopicPartition, RetryOrder> retries = new HashMap<>();
         private boolean isEnded;
         private volatile boolean isClosed;
 
@@ -74,6 +80,19 @@ final class PlainProducers {
             this.partition = partition;
             this.batch = batch;
             this.deadline = deadline;
+        }
+
+        int checksum() {
+            return Arrays.hashCode(RecentBatches.checksumsOf(batch.contents()));
+        }
+
+        /** Whether its client will send it again on this connection, as it is, perhaps behind later ones. */
+        boolean comesBackAfter(Throwable refusal) {
+            return batch.sender() == ClientSoftware.JAVA
+                    && batch.refusal() == null
+                    && !deadline.isNever()
+                    && !isGivenUp()
+                    && KafkaErrors.asKafkas(refusal) instanceof NotEnoughReplicasException;
         }
 
         /** Its client has then sent it again, perhaps with later ones behind it. One that wants no answer may just have left. */
@@ -131,18 +150,54 @@ final class PlainProducers {
         var _ = from.order.then(() -> allowed.whenCompleteAsync(
                 (_, error) -> {
                     if (error != null) {
-                        fail(pending, error);
-                        return;
-                    }
-                    Backlog backlog = backlogs.computeIfAbsent(partition, _ -> new Backlog());
-                    backlog.waiting.add(pending);
-                    sendFrom(backlog, partition);
-                    if (backlog.waiting.contains(pending)) {
-                        answered.thenRunAsync(() -> dropIfWaiting(backlog, pending), thread);
+                        refuse(pending, error);
+                    } else if (from.retries.containsKey(partition)) {
+                        enqueueInTurn(pending, from.retries.get(partition), answered);
+                    } else {
+                        enqueue(pending, answered);
                     }
                 },
                 thread));
         return pending.receipts;
+    }
+
+    private static void refuse(Pending pending, Throwable error) {
+        Map<TopicPartition, RetryOrder> retries = pending.from.retries;
+        if (pending.comesBackAfter(error) && retries.size() <= MAX_REFUSED_PARTITIONS) {
+            retries.computeIfAbsent(pending.partition, _ -> new RetryOrder())
+                    .onRefused(pending.checksum(), pending.deadline.beganAtNanos(), System.nanoTime());
+            pending.receipts.completeExceptionally(error);
+        } else {
+            fail(pending, error);
+        }
+    }
+
+    private void enqueueInTurn(Pending pending, RetryOrder order, CompletableFuture<?> answered) {
+        var turn = new CompletableFuture<Void>();
+        var _ = turn.whenComplete((_, error) -> {
+            if (error == null) {
+                enqueue(pending, answered);
+            } else {
+                pending.receipts.completeExceptionally(error);
+            }
+        });
+        order.await(pending.checksum(), pending.deadline.beganAtNanos(), System.nanoTime(), turn);
+        if (order.isEmpty()) {
+            pending.from.retries.remove(pending.partition);
+        } else {
+            long waitNanos = Math.min(TURN_WAIT_NANOS, pending.deadline.leftNanos() / 2);
+            CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, thread)
+                    .execute(() -> turn.completeExceptionally(wouldOvertake()));
+        }
+    }
+
+    private void enqueue(Pending pending, CompletableFuture<?> answered) {
+        Backlog backlog = backlogs.computeIfAbsent(pending.partition, _ -> new Backlog());
+        backlog.waiting.add(pending);
+        sendFrom(backlog, pending.partition);
+        if (backlog.waiting.contains(pending)) {
+            answered.thenRunAsync(() -> dropIfWaiting(backlog, pending), thread);
+        }
     }
 
     private void sendFrom(Backlog backlog, TopicPartition partition) {
@@ -189,8 +244,11 @@ final class PlainProducers {
         pending.receipts.completeExceptionally(
                 pending.deadline.hasPassed()
                         ? new TimeoutException("The exchange is behind, so the batch was not sent in time.")
-                        : new NotEnoughReplicasException(
-                                "The batch was not sent, as it could overtake an earlier one. Send both again."));
+                        : wouldOvertake());
+    }
+
+    private static NotEnoughReplicasException wouldOvertake() {
+        return new NotEnoughReplicasException("The batch was not sent, as it could overtake an earlier one. Send both again.");
     }
 
     private static void fail(Pending pending, Throwable error) {

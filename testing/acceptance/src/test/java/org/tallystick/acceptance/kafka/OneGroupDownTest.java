@@ -1,5 +1,9 @@
 package org.tallystick.acceptance.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -27,7 +31,6 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -106,17 +109,18 @@ class OneGroupDownTest {
         }
     }
 
-    /** Kafka's Java client sends refused batches again in reverse, so only a producer that is never refused is sure of its order. */
-    @Test
-    @KnownBug("GW-701")
-    void aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown(@TempDir Path path) throws Exception {
+    /** Kafka's Java client sends refused batches again in reverse. Records for the healthy group compete with them for its five requests. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 600_000})
+    void aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown(int healthyGapMillis, @TempDir Path path) throws Exception {
         ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
         try (var exchange = new LocalExchange(folder, NodeInThisJvm::new)) {
             exchange.startAll();
             ClientProfile app = folder.issue(0, "desk");
             try (var client = TallyClient.connect(app, ClientOptions.DEFAULT);
                     var gateway = new Gateway(GatewayOptions.onLoopback(0, app));
-                    var plain = producerAt(gateway, false)) {
+                    var plain = producerAt(gateway, false);
+                    var timer = Executors.newSingleThreadScheduledExecutor()) {
                 Topic topic = client.createTopic(new CreateTopic(TOPIC, 2, Retention.DEFAULT, false, 2, Access.OPEN))
                         .join()
                         .topic();
@@ -127,19 +131,22 @@ class OneGroupDownTest {
                 int down = topic.groupOf(0) == 0 ? 1 : 0;
                 List<LocalNode> stopped = kill(exchange, topic.groupOf(down));
                 Thread.sleep(3_500);
+                var healthy = new ProducerRecord<String, String>(TOPIC, 1 - down, null, "healthy");
+                var _ = timer.scheduleWithFixedDelay(() -> plain.send(healthy), 0, healthyGapMillis, TimeUnit.MILLISECONDS);
                 for (int number = 0; number < 10; number++) {
                     plain.send(new ProducerRecord<>(TOPIC, down, null, "pay " + number));
                     Thread.sleep(500);
                 }
+                plain.send(healthy).get();
                 stopped.forEach(LocalNode::start);
                 plain.flush();
+                timer.shutdown();
 
                 assertThat(GatewayRig.log(client, TOPIC))
                         .map(Message::text)
                         .filteredOn(text -> text.startsWith("pay"))
                         .hasSize(10)
                         .isSorted();
-                assertThat(GatewayRig.retriesOf(plain)).isZero();
             }
         }
     }

@@ -1,0 +1,92 @@
+package org.tallystick.gateway.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RetryOrderTest {
+    private final RetryOrder order = new RetryOrder();
+    private final List<Integer> sent = new ArrayList<>();
+    private long nowNanos;
+
+    @Test
+    void batchesThatComeBackInReverseAreSentAsTheyFirstCame() {
+        refuse(1, 2, 3);
+        refuse(3, 2, 1);
+
+        offer(3, 2);
+        assertThat(sent).isEmpty();
+        offer(2, 3, 1, 4);
+
+        assertThat(sent).containsExactly(1, 2, 3, 4);
+        assertThat(order.isEmpty()).isTrue();
+    }
+
+    @Test
+    void equalBatchesThatWereUnderWayTogetherEachKeepTheirPlace() {
+        refuse(1, 1, 2);
+
+        offer(2, 1, 1);
+
+        assertThat(sent).containsExactly(1, 1, 2);
+    }
+
+    @Test
+    void oneThatHasExpiredHoldsTheOthersUpForTenSecondsAndTheyKeepTheirOrder() {
+        refuse(1, 2, 3);
+
+        for (int seconds = 0; seconds <= 10; seconds++) {
+            offer(3, 2);
+        }
+        assertThat(sent).isEmpty();
+        offer(3, 2);
+
+        assertThat(sent).containsExactly(2, 3);
+    }
+
+    @Test
+    void aFurtherOutageDoesNotCountTowardsThose() {
+        refuse(1, 2);
+        offer(2);
+        nowNanos += TimeUnit.MINUTES.toNanos(1);
+        refuse(2);
+
+        offer(2, 1);
+
+        assertThat(sent).containsExactly(1, 2);
+    }
+
+    @Test
+    void aProducerGoesOnThoughEachBatchExpiresAfterItsFirstTry() {
+        refuse(0);
+
+        for (int batch = 1; batch <= 23; batch++) {
+            offer(batch);
+        }
+
+        assertThat(sent).containsExactly(22, 23);
+    }
+
+    private void refuse(int... batches) {
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        for (int batch : batches) {
+            order.onRefused(batch, nowNanos, nowNanos);
+        }
+    }
+
+    /** Those that do not get their turn go back to the client. */
+    private void offer(int... batches) {
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        var turns = new ArrayList<CompletableFuture<Void>>();
+        for (int batch : batches) {
+            turns.add(new CompletableFuture<>());
+            turns.getLast().thenRun(() -> sent.add(batch));
+            order.await(batch, nowNanos, nowNanos, turns.getLast());
+        }
+        turns.forEach(turn -> turn.cancel(false));
+    }
+}

@@ -1,0 +1,22 @@
+# GW-701: a Java producer without idempotence was reordered while one of its groups of nodes was down
+
+**Found by** the model that fixed [REV-9](bug-rev-9.md), as what that fix left.
+
+**How it showed.** A producer used partitions in two groups of nodes, and one group stopped. Ten records that it sent there meanwhile were logged out of order.
+
+**Cause.** Such a connection's batches for a silent group are refused, so that its other partitions go on. Kafka's Java client puts each refused batch at the front of its queue, which reverses them.
+
+**Fix.** The client's first tries are in order, and a batch never changes. So `RetryOrder` keeps the checksums of a connection's refused batches as they first came. Once the group is back, a batch waits for those before it. After half a second it is refused again and keeps its place, since the client may need that request for the missing one.
+
+**What else was weighed.**
+
+| Option | Why not |
+|---|---|
+| Hold the batch for its whole timeout | That was tried, and stopped the producer in the healthy groups. |
+| Keep refused batches, and log them unasked | Batches that the producer had given up would be logged after the outage. |
+| Show a broker for each group, so that each has its own connection | Every consumer would have read-ahead for each group, and a client would try each of a frozen gateway's names. |
+
+**Cost.** The client does not say when a batch expires. So after an outage that outlasts `delivery.timeout.ms`, the partition waits for a further 10 to 20 s, and a batch that stays away for longer loses its place.
+The order is the connection's, so a timeout or a broken connection ends it, [as with one group](bug-rev-9.md). A batch that equals a refused one in every byte and timestamp, and crosses that refusal on the wire, is taken for its retry. Both are logged, the second behind the others.
+
+**Tests.** `OneGroupDownTest#aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown` fails without the fix, and `RetryOrderTest` has the rules. While it was marked, that test also demanded that nothing be retried, which contradicts the other test of its class. It now demands instead that the healthy partition be served throughout, also under load.
