@@ -490,6 +490,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-22](bug-kc-22.md) | KC-22: new records fail after an idempotent producer has given up on another (open) |
 | [bug-gw-901](bug-gw-901.md) | GW-901: kafkajs could not repeat a record in any topic that had ever grown |
 | [bug-gw-701](bug-gw-701.md) | GW-701: a Java producer without idempotence was reordered while one of its groups of nodes was down |
+| [bug-client-611](bug-client-611.md) | CLIENT-611: after the members' clocks stepped back, a dead predecessor fenced the only process |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
 
 ## Commands, governance and recovery

@@ -30,6 +30,9 @@ final class Seniority {
     /** The latest start that was in the log before this publisher's first acknowledgement. */
     private long lastPredecessorMillis;
 
+    /** The last start that was in the log before its own date had come, as after clocks have stepped back. Time does not make it true. */
+    private long postdatedMillis;
+
     Seniority(Scheduler scheduler) {
         this.scheduler = scheduler;
         this.ownStartMillis = scheduler.wallMillis();
@@ -71,7 +74,10 @@ final class Seniority {
         if (timeMillis <= firstAcknowledgedMillis) {
             lastPredecessorMillis = Math.max(lastPredecessorMillis, otherStartMillis);
         }
-        boolean isCredible = otherStartMillis <= Math.min(timeMillis, nowMillis()) + AGREEMENT_MILLIS;
+        if (isDated() && otherStartMillis > Math.max(latestStartMillis, nowMillis() + AGREEMENT_MILLIS)) {
+            postdatedMillis = otherStartMillis;
+        }
+        boolean isCredible = otherStartMillis != postdatedMillis && otherStartMillis <= Math.min(timeMillis, nowMillis()) + AGREEMENT_MILLIS;
         return (isCredible && Math.min(otherStartMillis, timeMillis) > latestStartMillis)
                 || hadPublishedBefore(otherStartMillis, timeMillis, isCredible);
     }

@@ -116,6 +116,36 @@ class RestartTest {
     }
 
     @Test
+    void aPredecessorThatWasOvertakenAfterAllClocksSteppedBackNeverBecomesASuccessor() {
+        PublisherEngine after = restartAfterAllClocksStepBack();
+        exchange.await(after.send(text("c").withPartition(0)));
+        exchange.runFor(30_000);
+
+        assertThat(exchange.await(after.send(text("d").withPartition(1))).sequence()).isEqualTo(1);
+    }
+
+    /** The log and all clocks then read as if the other process had started 20 s after this one. */
+    @KnownBug("CLIENT-611")
+    @Test
+    void norDoesOneThatIsFirstMetOnceTheClocksHaveCaughtUp() {
+        PublisherEngine after = restartAfterAllClocksStepBack();
+        exchange.runFor(30_000);
+
+        var sent = after.send(text("d").withPartition(1));
+        exchange.runFor(5_000);
+
+        assertThat(sent).isCompleted();
+    }
+
+    private PublisherEngine restartAfterAllClocksStepBack() {
+        exchange.await(before.send(text("a").withPartition(0)));
+        exchange.await(before.send(text("b").withPartition(1)));
+        first.engine.close();
+        exchange.nodes.forEach(node -> node.clockErrorMillis = -20_000);
+        return successorWithAClockOffBy(-20_000);
+    }
+
+    @Test
     void theEarlierProcessIsFenced() {
         exchange.await(before.send(text("a")));
         exchange.await(second.publisher().send(text("b")));

@@ -1,0 +1,13 @@
+# CLIENT-611: after the members' clocks stepped back, a dead predecessor fenced the only process
+
+**Found by** a model that read the fix of [LIB-206](bug-lib-206.md) and had not written it. It was then shown with scripted members, and not on real processes. A part is open.
+
+**How it showed.** A named publisher was restarted just after all clocks had stepped back by 20 s. It took over in one partition. Half a minute later its first message to another failed with `FENCED`.
+
+**Cause.** The predecessor's start was dated after the new one's. `Seniority` disbelieved that date only while it lay in the future.
+
+**Fix.** A start that was once seen before its own date stays disbelieved.
+
+**What is left.** A process that meets its predecessor's session only after the clocks have caught up sees just what an older process sees of a true successor. Only a look at the log at its start would tell them apart, and it does not know its partitions then. It takes a step, on most members, that is longer than the time between the two starts. The publisher stops aloud, and nothing is lost or doubled.
+
+**Tests.** `RestartTest#aPredecessorThatWasOvertakenAfterAllClocksSteppedBackNeverBecomesASuccessor` fails without the fix. The next test there is marked for what is left.
