@@ -129,15 +129,17 @@ public final class ServedApps implements RequestHandler.Source {
                             "This gateway serves the app " + id.name()
                                     + " under other keys. Give all of its users the same profile, or give this one an app of another name."));
         }
-        return claim(profile, LOGIN_WAIT_SECONDS).thenRun(() -> requireInformed(profile));
+        return claim(profile, LOGIN_WAIT_SECONDS).thenRun(() -> {
+            if (isStranded(profile)) {
+                throw new ServedElsewhereException("This gateway has yet to reach a member for " + id.name() + ".");
+            }
+        });
     }
 
     @Override
-    public void requireInformed(ClientProfile profile) {
+    public boolean isStranded(ClientProfile profile) {
         GatewayApp app = sharedBy(profile).app();
-        if (app.topics().isStranded() && !app.revoked().isDone()) {
-            throw new ServedElsewhereException("This gateway has yet to reach a member for " + app.name() + ".");
-        }
+        return app.topics().isStranded() && !app.revoked().isDone();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package org.tallystick.gateway.produce;
 
-import org.tallystick.gateway.wire.ClientSoftware;
-import java.util.concurrent.TimeUnit;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -17,6 +16,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
@@ -248,7 +248,8 @@ final class PlainProducers {
     }
 
     private static NotEnoughReplicasException wouldOvertake() {
-        return new NotEnoughReplicasException("The batch was not sent, as it could overtake an earlier one. Send both again.");
+        return new NotEnoughReplicasException(
+                "The batch was not sent, as it could overtake an earlier one. Send both again.");
     }
 
     private static void fail(Pending pending, Throwable error) {

@@ -331,11 +331,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         ClientProfile profile = login.profile();
         return switch (request) {
             case ApiVersionsRequest versions -> {
-                if (profile != null) {
-                    sessions.requireInformed(profile);
-                }
                 software = ClientSoftware.named(versions.data().clientSoftwareName());
-                yield CompletableFuture.completedFuture(Apis.versions());
+                // After a closed connection kafka-python would go on as with a broker of version 0.8.
+                Errors error =
+                        profile != null && sessions.isStranded(profile) ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE;
+                yield CompletableFuture.completedFuture(Apis.versions().setErrorCode(error.code()));
             }
             case SaslHandshakeRequest handshake -> CompletableFuture.completedFuture(login.begin(handshake));
             case SaslAuthenticateRequest attempt -> login.check(attempt.data().authBytes());

@@ -28,12 +28,12 @@ public interface RequestHandler {
         CompletableFuture<Void> admit(ClientProfile profile);
 
         /**
-         * Called when a client introduces itself. Clients report a failure at that point, and try another gateway. kafka-python would show
-         * any later one as a cluster without topics.
-         *
-         * @throws ServedElsewhereException if the gateway cannot reach the exchange, and knows nothing of it
+         * Whether the gateway cannot reach the exchange, and knows nothing of it. Clients report a failure of their handshake, and try another
+         * gateway. kafka-python would show any later one as a cluster without topics.
          */
-        default void requireInformed(ClientProfile profile) {}
+        default boolean isStranded(ClientProfile profile) {
+            return false;
+        }
 
         ProbeReport report();
 

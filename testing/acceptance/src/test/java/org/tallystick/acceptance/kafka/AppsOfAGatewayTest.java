@@ -17,8 +17,10 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.acceptance.client.NarrowLink;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
@@ -153,8 +155,27 @@ class AppsOfAGatewayTest {
     /** kafka-python reports that as an error, and any later failure as an empty list of topics. */
     @Test
     void aGatewayThatHasNeverReachedAMemberLetsNoClientIn() throws Exception {
+        atAStrandedGateway(() -> {});
+    }
+
+    @Test
+    @Tag("slow")
+    void kafkaPythonReportsSuchAGatewayAndShowsNoEmptyList() throws Exception {
+        List<String> command = List.of(
+                rig.fetch("python-clients", ""),
+                "-c",
+                "import kafka; print(kafka.KafkaConsumer(bootstrap_servers='127.0.0.1:" + port + "').topics())");
+
+        atAStrandedGateway(() -> {
+            try (var python = TallyProcess.start(folder, Map.of(), command)) {
+                assertThat(python.finish().toString()).contains("NoBrokersAvailable");
+            }
+        });
+    }
+
+    private void atAStrandedGateway(Runnable onceHandshakesFail) throws Exception {
         try (var line = new NarrowLink(1 << 30)) {
-            ClientProfile far = line.behind(ClientProfile.read(rig.newProfile(0, "stranded")));
+            ClientProfile far = line.behind(ClientProfile.read(rig.newProfile(0, rig.name("stranded"))));
             line.cut();
             try (var _ = new Gateway(GatewayOptions.onLoopback(port, far))) {
                 assertThatThrownBy(() -> {
@@ -166,6 +187,7 @@ class AppsOfAGatewayTest {
                             }
                         })
                         .isInstanceOf(IOException.class);
+                onceHandshakesFail.run();
             }
         }
     }

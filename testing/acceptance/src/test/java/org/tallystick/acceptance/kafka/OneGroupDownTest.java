@@ -1,9 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -11,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
@@ -112,7 +112,8 @@ class OneGroupDownTest {
     /** Kafka's Java client sends refused batches again in reverse. Records for the healthy group compete with them for its five requests. */
     @ParameterizedTest
     @ValueSource(ints = {2, 600_000})
-    void aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown(int healthyGapMillis, @TempDir Path path) throws Exception {
+    void aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown(int healthyGapMillis, @TempDir Path path)
+            throws Exception {
         ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
         try (var exchange = new LocalExchange(folder, NodeInThisJvm::new)) {
             exchange.startAll();
@@ -132,7 +133,8 @@ class OneGroupDownTest {
                 List<LocalNode> stopped = kill(exchange, topic.groupOf(down));
                 Thread.sleep(3_500);
                 var healthy = new ProducerRecord<String, String>(TOPIC, 1 - down, null, "healthy");
-                var _ = timer.scheduleWithFixedDelay(() -> plain.send(healthy), 0, healthyGapMillis, TimeUnit.MILLISECONDS);
+                var _ = timer.scheduleWithFixedDelay(
+                        () -> plain.send(healthy), 0, healthyGapMillis, TimeUnit.MILLISECONDS);
                 for (int number = 0; number < 10; number++) {
                     plain.send(new ProducerRecord<>(TOPIC, down, null, "pay " + number));
                     Thread.sleep(500);

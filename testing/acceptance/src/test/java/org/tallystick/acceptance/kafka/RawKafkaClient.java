@@ -98,7 +98,10 @@ final class RawKafkaClient implements AutoCloseable {
     void introduceAs(String software) throws IOException {
         send(encode(
                 new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"), (short) 3));
-        receive();
+        short code = receive().getShort(Integer.BYTES);
+        if (code != 0) {
+            throw new IOException("The handshake failed with " + Errors.forCode(code));
+        }
     }
 
     /** Only a recovery makes a gateway tell such an ID from one that is made up. */

@@ -77,7 +77,8 @@ final class Seniority {
         if (isDated() && otherStartMillis > Math.max(latestStartMillis, nowMillis() + AGREEMENT_MILLIS)) {
             postdatedMillis = otherStartMillis;
         }
-        boolean isCredible = otherStartMillis != postdatedMillis && otherStartMillis <= Math.min(timeMillis, nowMillis()) + AGREEMENT_MILLIS;
+        boolean isCredible = otherStartMillis != postdatedMillis
+                && otherStartMillis <= Math.min(timeMillis, nowMillis()) + AGREEMENT_MILLIS;
         return (isCredible && Math.min(otherStartMillis, timeMillis) > latestStartMillis)
                 || hadPublishedBefore(otherStartMillis, timeMillis, isCredible);
     }

@@ -121,7 +121,8 @@ class RestartTest {
         exchange.await(after.send(text("c").withPartition(0)));
         exchange.runFor(30_000);
 
-        assertThat(exchange.await(after.send(text("d").withPartition(1))).sequence()).isEqualTo(1);
+        assertThat(exchange.await(after.send(text("d").withPartition(1))).sequence())
+                .isEqualTo(1);
     }
 
     /** The log and all clocks then read as if the other process had started 20 s after this one. */
