@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.AtomicFile;
 import org.tallystick.config.CharterFile;
@@ -65,6 +66,20 @@ final class RecoverSignCommand implements Callable<Integer> {
             description = "Sign for group 0 although the other groups' copies of the governance log cannot be had.")
     private boolean doesWithoutOtherGroups;
 
+    @Option(
+            names = "--earlier",
+            paramLabel = "DIR",
+            description = "Your own copy of an earlier recovery's folder, if nothing else proves what that kept.")
+    private List<Path> earlier = new ArrayList<>();
+
+    // Off by default, because what an earlier recovery gave up may then pass as kept. It lets a recovery go ahead
+    // when every proof of that one is gone, so use it only then. The gain was not measured. See
+    // journal/bugs/bug-core-804.md.
+    @Option(
+            names = "--without-earlier",
+            description = "Sign although no member has that folder. Readers may then be served what it gave up.")
+    private boolean doesWithoutEarlier;
+
     @Option(names = "--check", description = "Only show the plan, to compare its fingerprint with the other members.")
     private boolean checksOnly;
 
@@ -74,12 +89,13 @@ final class RecoverSignCommand implements Callable<Integer> {
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int signer = GovernanceOptions.memberOf(authority, authorityFile, roster);
         var review = new RecoveryReview(
-                folder, group -> withGroup(roster, group), signer, RecoveryReceipts.in(folder, roster));
+                folder, group -> withGroup(roster, group), signer, RecoveryReceipts.in(folder, roster), earlier);
         review.receiptsLeftOut().forEach(RecoveryReceipts::leaveOut);
         if (!review.isApproved()) {
             review.copiesNotCounted().forEach(problem -> System.err.println(SafeText.printable(problem + ".")));
         }
         show(review, roster);
+        requireEarlierSettled(review);
         requireComplete(review, roster, signer);
         requireGovernanceCopies(review, roster);
         requireNobodyStrayed(review, roster, signer);
@@ -132,6 +148,17 @@ final class RecoverSignCommand implements Callable<Integer> {
         review.losses().forEach(loss -> System.out.println(RecoverCommand.describe(loss)));
         System.out.println("Partitions with batches: " + review.partitions() + ". Partitions with a loss: "
                 + review.losses().size() + ".");
+    }
+
+    /** It comes first, since a false account of an earlier recovery makes honest members seem to be at fault. */
+    private void requireEarlierSettled(RecoveryReview review) {
+        if (!review.unsettled().isEmpty() && !doesWithoutEarlier && !review.isApproved()) {
+            throw new CommandException(
+                    "Nothing was signed, because the plan may pass off as kept what an earlier recovery gave up. It lacks the proof of recovery "
+                            + review.unsettled().stream().map(String::valueOf).collect(Collectors.joining(" and "))
+                            + ". Get every member's report and supply, or add --earlier with your own copy of that recovery's folder."
+                            + " If no member has it, see docs/guides/recovery.md.");
+        }
     }
 
     /** Each member that the plan does without must be named, so that a liar's gap cannot hide an honest member's. */

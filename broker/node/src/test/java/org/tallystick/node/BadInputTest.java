@@ -1,7 +1,6 @@
 package org.tallystick.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -29,7 +28,6 @@ import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.BatchHeader;
@@ -98,12 +96,17 @@ class BadInputTest {
     }
 
     @Test
-    @KnownBug("OPS-705")
-    void nothingIsLoggedOfAnAppThatCouldVerifyNoAcknowledgement() throws ReflectiveOperationException {
+    void nothingIsLoggedOfAnAppThatCouldVerifyNoAcknowledgement() throws Exception {
+        var old = new TestApp(exchange.folder());
+        old.speakOnlyLevelTwo();
         var app = new TestApp(exchange.folder());
-        app.speakOnlyLevelTwo();
+        long before = app.publish(TARGET, app.slice(partition, 0, "before"));
 
-        assertThatThrownBy(() -> app.publish(TARGET, app.slice(partition, 0, "from an old library")));
+        try (RawLink link = old.connect(TARGET)) {
+            link.send(new ToNode.Publish(List.of(old.slice(partition, 0, "from an old library"))));
+            link.awaitClose();
+        }
+        assertThat(app.publish(TARGET, app.slice(partition, 1, "after"))).isEqualTo(before + 1);
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.TopicHistory;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
@@ -24,14 +25,17 @@ final class Permissions {
     private final Supplier<Roster> latestRoster;
     private final NavigableMap<Integer, TopicHistory> byFirstPartition = new ConcurrentSkipListMap<>();
     private volatile boolean isAllOpen = true;
+    private volatile int level;
 
     Permissions(Catalog catalog, Supplier<Roster> latestRoster) {
         revocations = catalog.revocations();
+        level = levelOf(catalog);
         this.latestRoster = latestRoster;
     }
 
     /** Call after each batch that the catalog has taken. */
     void follow(Catalog catalog, List<Placement> hosted) {
+        level = levelOf(catalog);
         for (Placement placement : hosted) {
             TopicHistory topic = catalog.historyOf(placement.firstPartition()).orElseThrow();
             byFirstPartition.put(placement.firstPartition(), topic);
@@ -69,6 +73,15 @@ final class Permissions {
      */
     static boolean mayShow(int partition, long namedHeight, long heededHeight) {
         return namedHeight <= heededHeight || partition == Catalog.GOVERNANCE_PARTITION;
+    }
+
+    /** An empty log counts as one of the latest level, but a rebuilt node has yet to learn its exchange's. */
+    private static int levelOf(Catalog catalog) {
+        return catalog.head().height() == 0 ? FormatLevel.FIRST : catalog.level();
+    }
+
+    int level() {
+        return level;
     }
 
     /** A governance height, or {@link Revocations#NEVER}. */

@@ -109,6 +109,11 @@ public final class Serving {
         return permissions.revokedAt(permissions.memberOf(app), app) != Revocations.NEVER;
     }
 
+    /** The exchange's format level. Any thread may ask. */
+    public int level() {
+        return permissions.level();
+    }
+
     /** See {@link Effects#certified}. The list must not change afterwards. */
     public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
         var announcement = new Announcement(batches, range);

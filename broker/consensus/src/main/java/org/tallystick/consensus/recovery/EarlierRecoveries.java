@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -17,15 +17,16 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * What the reports prove of the recoveries before the one that is being planned. False bases would make empty nodes refuse the true
- * log (P8). So an account counts if a quorum of authority keys in use has signed it, or if f + 1 reports give it. Failing any such, retired
- * keys count too, because a plan without the true account would pass off what was lost as kept (P2).
+ * What is known of the recoveries before the one that is being planned. With false bases, or with none, a plan would pass off what
+ * was lost as kept (P2). An account is <i>proven</i> if the signer has it from a plan that it knows to be enacted. Otherwise it takes a
+ * quorum of authority keys in use, or f + 1 reports. Failing all that, one that retired keys have signed is the best guess.
  */
 final class EarlierRecoveries {
     private final Roster roster;
     private final int group;
     private final int number;
     private final Map<Integer, RecoveryBases> stated = new TreeMap<>();
+    private final List<RecoveryBases> approved = new ArrayList<>();
     private final List<RecoveryBases> signed = new ArrayList<>();
     private final List<RecoveryBases> signedWithRetiredKeys = new ArrayList<>();
 
@@ -37,60 +38,63 @@ final class EarlierRecoveries {
 
     void add(NodeReport report) {
         stated.put(report.member(), report.enacted());
-        if (report.approved() == null) {
-            return;
+        if (report.approved() != null) {
+            add(new SignedRecovery(report.approved(), report.enacted()));
         }
-        var shown = new SignedRecovery(report.approved(), report.enacted());
+    }
+
+    void add(SignedRecovery shown) {
         if (shown.signersInUse(roster, group) >= roster.group(group).quorum()) {
-            addSigned(report.enacted());
+            signed.add(shown.bases());
         } else if (shown.wasSignedByAQuorum(roster, group)) {
-            signedWithRetiredKeys.add(report.enacted());
+            signedWithRetiredKeys.add(shown.bases());
         }
     }
 
-    void addSigned(RecoveryBases bases) {
-        signed.add(bases);
+    void addApproved(RecoveryBases bases) {
+        approved.add(bases);
     }
 
-    /** By number, the bases of each recovery that has one proven account. There is no plan that rests on a recovery with two. */
+    /** By number, the bases of each recovery that has one best account. There is no plan that rests on a recovery with two. */
     Map<Long, RecoveryBases> undisputed() {
         var undisputed = new TreeMap<Long, RecoveryBases>();
         for (long recovery = 1; recovery < number; recovery++) {
-            List<RecoveryBases> proven = provenAmong(accountsOf(recovery));
-            if (proven.size() == 1) {
-                undisputed.put(recovery, proven.getFirst());
+            List<RecoveryBases> best = bestOf(recovery);
+            if (best.size() == 1) {
+                undisputed.put(recovery, best.getFirst());
             }
         }
         return undisputed;
     }
 
     /**
-     * The recoveries in whose views these bases lie, and so on back, as far as they are proven and there is room.
+     * The recoveries in whose views these bases lie, and so on back, as far as they are known and there is room.
      *
-     * @param unheeded is told each member that remembers one which nobody proves
+     * @param unsettled is told the number of each that is left out, or is only a guess
      */
-    List<RecoveryBases> behind(List<RecoveryBases.Base> bases, IntConsumer unheeded) throws InvalidProofException {
+    List<RecoveryBases> behind(List<RecoveryBases.Base> bases, LongConsumer unsettled) throws InvalidProofException {
         var earlier = new ArrayList<RecoveryBases>();
         var wanted = new TreeSet<Long>();
         bases.forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
         int room = RecoveryBases.MAX_BASES;
         for (Long next = wanted.lower((long) number); next != null && next > 0; next = wanted.lower(next)) {
-            Map<RecoveryBases, List<Integer>> accounts = accountsOf(next);
-            List<RecoveryBases> proven = provenAmong(accounts);
+            List<RecoveryBases> best = bestOf(next);
             check(
-                    proven.size() <= 1,
+                    best.size() <= 1,
                     "the reports disagree about what recovery " + next
                             + " kept, so some of them are false. The sides are "
-                            + accounts.values().stream()
+                            + accountsOf(next).values().stream()
                                     .map(side -> side.stream()
                                             .map(roster::memberName)
                                             .toList())
                                     .toList()
                             + ". See docs/guides/recovery.md");
-            if (proven.isEmpty()) {
-                accounts.values().forEach(side -> side.forEach(unheeded::accept));
-            } else if (proven.getFirst().weight() <= room) {
-                RecoveryBases found = proven.getFirst();
+            boolean isTaken = !best.isEmpty() && best.getFirst().weight() <= room;
+            if (!isTaken || provenOf(next).isEmpty()) {
+                unsettled.accept(next);
+            }
+            if (isTaken) {
+                RecoveryBases found = best.getFirst();
                 room -= found.weight();
                 earlier.add(found);
                 found.bases().forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
@@ -108,21 +112,29 @@ final class EarlierRecoveries {
         return accounts;
     }
 
-    private List<RecoveryBases> provenAmong(Map<RecoveryBases, List<Integer>> accounts) {
-        List<RecoveryBases> sure = accounts.entrySet().stream()
-                .filter(account ->
-                        account.getValue().size() > roster.group(group).maxFaulty()
-                                || isAmong(signed, account.getKey()))
-                .map(Map.Entry::getKey)
-                .toList();
-        return sure.isEmpty()
-                ? accounts.keySet().stream()
-                        .filter(account -> isAmong(signedWithRetiredKeys, account))
-                        .toList()
-                : sure;
+    private List<RecoveryBases> bestOf(long recovery) {
+        List<RecoveryBases> proven = provenOf(recovery);
+        return proven.isEmpty() ? accountsIn(signedWithRetiredKeys, recovery) : proven;
     }
 
-    private static boolean isAmong(List<RecoveryBases> plans, RecoveryBases account) {
-        return plans.stream().anyMatch(bases -> bases.only(account.number()).equals(Optional.of(account)));
+    private List<RecoveryBases> provenOf(long recovery) {
+        List<RecoveryBases> known = accountsIn(approved, recovery);
+        if (!known.isEmpty()) {
+            return known;
+        }
+        Stream<RecoveryBases> witnessed = accountsOf(recovery).entrySet().stream()
+                .filter(account ->
+                        account.getValue().size() > roster.group(group).maxFaulty())
+                .map(Map.Entry::getKey);
+        return Stream.concat(witnessed, accountsIn(signed, recovery).stream())
+                .distinct()
+                .toList();
+    }
+
+    private static List<RecoveryBases> accountsIn(List<RecoveryBases> plans, long recovery) {
+        return plans.stream()
+                .flatMap(bases -> bases.only(recovery).stream())
+                .distinct()
+                .toList();
     }
 }

@@ -27,6 +27,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
@@ -58,7 +59,7 @@ public final class RecoveryPlanner {
      * @param unsupplied the members whose reports prove more than the plan keeps
      * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, or hold a lost topic, and so cannot enact the plan
      * @param unproven the members whose reports claim more than the plan keeps, on the word of retired keys
-     * @param unheeded the members whose account of an earlier recovery the plan does without, because nothing proves it
+     * @param unsettled the earlier recoveries that the kept logs descend from, and whose losses the plan may pass off as kept
      */
     public record Outcome(
             RecoveryPlan plan,
@@ -67,7 +68,7 @@ public final class RecoveryPlanner {
             Set<Integer> unsupplied,
             Set<Integer> strayed,
             Set<Integer> unproven,
-            Set<Integer> unheeded) {}
+            Set<Long> unsettled) {}
 
     /** One member's verified claim, and how far its supplied batches lead on from the floor. */
     private static final class Holding {
@@ -398,9 +399,14 @@ public final class RecoveryPlanner {
         return undisputed;
     }
 
-    /** For signing again: what an approved plan of this recovery says of earlier ones stays proven, whichever keys have been retired since. */
+    /** Takes, before any batches, a plan that the signer knows to be a quorum's, whichever keys have been retired since. */
     public void addApproved(RecoveryBases bases) {
-        earlier.addSigned(bases);
+        earlier.addApproved(bases);
+    }
+
+    /** Takes, before any batches, the last recovery of a folder that supplies. Its member may have reported from another. */
+    public void addEarlier(SignedRecovery shown) {
+        earlier.add(shown);
     }
 
     /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss, or that a lock is false. */
@@ -488,9 +494,9 @@ public final class RecoveryPlanner {
             addLostGovernance(governance.leaf, Math.max(namedHeight, governanceInReceipts), losses);
         }
         long lostHeight = group == GroupTree.ROOT && namedHeight > governance.leaf.height() ? namedHeight : 0;
-        var unheeded = new TreeSet<Integer>();
+        var unsettled = new TreeSet<Long>();
         var kept = new RecoveryBases(
-                number, bases, earlier.behind(bases, unheeded::add), lostHeight, keyEpochOf(roster, group));
+                number, bases, earlier.behind(bases, unsettled::add), lostHeight, keyEpochOf(roster, group));
         requireNoLostHeadPassesAsKept(kept);
         var plan = new RecoveryPlan(
                 group,
@@ -504,7 +510,7 @@ public final class RecoveryPlanner {
             requireChangeKept(epoch, governance.leaf, governance.epoch);
         }
         strayed.addAll(strayedFrom(kept));
-        return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept), unheeded);
+        return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept), unsettled);
     }
 
     private void closeGapsAtFloor(List<Holding> all) {

@@ -35,6 +35,7 @@ final class ClientConnection implements ConnectionHandler {
     private ConnectionQuotas.@Nullable Kind counted;
 
     private @Nullable Future<?> closing;
+    private boolean isToldTheLevel;
 
     ClientConnection(ClientPort port, Connection connection, Shard shard) {
         this.port = port;
@@ -80,7 +81,14 @@ final class ClientConnection implements ConnectionHandler {
     @Override
     public void onFrame(Connection from, ByteBuffer payload) {
         port.bytesReceived.increment(payload.remaining());
-        requests.accept(ByteReader.decode(payload, ToNode::read));
+        ToNode request = ByteReader.decode(payload, ToNode::read);
+        // An older library could verify no acknowledgement, so its app would send again what is logged.
+        if (!(request instanceof ToNode.Publish) || connection.level() >= port.level()) {
+            requests.accept(request);
+        } else if (!isToldTheLevel) {
+            isToldTheLevel = true;
+            connection.send(ToClient.Deliver.statingOnly(port.level()));
+        }
     }
 
     @Override

@@ -116,6 +116,10 @@ public final class ClientPort implements Acceptor {
         }
     }
 
+    int level() {
+        return serving.level();
+    }
+
     @Override
     public ConnectionHandler accept(Connection connection) {
         return new ClientConnection(

@@ -31,6 +31,7 @@ import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.GroupTree;
@@ -200,6 +201,9 @@ public final class NodeRecovery {
                         seat.roster().exchange(),
                         number,
                         config.keys().signing(),
+                        kind.equals(RecoveryFolder.Kind.BATCHES)
+                                ? replica.status().signed()
+                                : null,
                         (out, beyondGaps) -> {
                             ranges.accept(out, beyondGaps);
                             return replica.damage().isEmpty();
@@ -281,15 +285,15 @@ public final class NodeRecovery {
     }
 
     public Enacted enact() throws IOException {
-        RecoveryFolder.Approved approved = folder.approved();
+        SignedRecovery signed = folder.approved();
         dropWhatHasExpired();
         return onStoppedNode(false, (replica, _) -> {
-            RecoveryPlan plan = approved.recovery().plan();
+            RecoveryPlan plan = signed.approved().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
-            if (plan.group() == seat.groupId() && approved.recovery().objectionIn(seat.roster()) == null) {
+            if (plan.group() == seat.groupId() && signed.approved().objectionIn(seat.roster()) == null) {
                 new ReportMark(config).clearUpTo(plan.number(), notes);
             }
-            RecoveryImport into = replica.enact(approved.recovery(), approved.bases());
+            RecoveryImport into = replica.enact(signed.approved(), signed.bases());
             var supplies = new ArrayList<>(List.of(RecoveryFolder.Kind.BATCHES));
             supplies.addAll(RecoveryFolder.Kind.ofGovernance());
             var problems = new LinkedHashSet<String>();
@@ -306,7 +310,7 @@ public final class NodeRecovery {
                                     member,
                                     RecoveryFolder.Kind.REPORT,
                                     NodeReport.WithSignature::read,
-                                    signed -> pass.addLocks(signed.report()))
+                                    file -> pass.addLocks(file.report()))
                             .ifPresent(problems::add);
                 }
             }

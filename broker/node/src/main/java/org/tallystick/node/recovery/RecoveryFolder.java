@@ -39,6 +39,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.GroupTree;
@@ -85,8 +86,6 @@ public final class RecoveryFolder {
             out.put(plan).put(bases).put(approval);
         }
     }
-
-    record Approved(ApprovedRecovery recovery, RecoveryBases bases) {}
 
     interface PartReader<T> {
         void accept(T part) throws InvalidProofException;
@@ -245,23 +244,26 @@ public final class RecoveryFolder {
         for (int epoch = roster.epoch(); epoch >= 0; epoch--) {
             var then = new RecoveryFolder(path, roster.asOf(epoch));
             if (then.mostApproved(_ -> {}).size() >= roster.group(0).quorum()) {
-                return then.approved().recovery();
+                return then.approved().approved();
             }
         }
-        return approved().recovery();
+        return approved().approved();
     }
 
-    /** The plans that a quorum of members has signed, each with a key of any epoch. That is not enough to enact one. */
-    Set<RecoveryPlan> plansOfAQuorum() throws IOException {
+    /** The plans that a quorum of members has signed, each with a key of any epoch, and their bases. That is not enough to enact one. */
+    Map<RecoveryPlan, RecoveryBases> plansOfAQuorum() throws IOException {
         var signers = new HashMap<RecoveryPlan, Set<Integer>>();
+        var plans = new HashMap<RecoveryPlan, RecoveryBases>();
         for (int epoch = 0; epoch <= roster.epoch(); epoch++) {
-            new RecoveryFolder(path, roster.asOf(epoch))
-                    .approvals(_ -> {})
-                    .forEach((plan, all) -> all.forEach(signed -> signers.computeIfAbsent(plan, _ -> new HashSet<>())
-                            .add(signed.approval().member())));
+            new RecoveryFolder(path, roster.asOf(epoch)).approvals(_ -> {}).forEach((plan, all) -> {
+                Set<Integer> members = signers.computeIfAbsent(plan, _ -> new HashSet<>());
+                all.forEach(signed -> members.add(signed.approval().member()));
+                if (members.size() >= roster.group(0).quorum()) {
+                    plans.put(plan, all.getFirst().bases());
+                }
+            });
         }
-        signers.values().removeIf(members -> members.size() < roster.group(0).quorum());
-        return signers.keySet();
+        return plans;
     }
 
     /**
@@ -269,7 +271,7 @@ public final class RecoveryFolder {
      * it out and signed it, which thieves of retired keys cannot feign.
      */
     Optional<SignedPlan> vouchedPlan(int group, int number) throws IOException {
-        Set<RecoveryPlan> ofAQuorum = plansOfAQuorum();
+        Set<RecoveryPlan> ofAQuorum = plansOfAQuorum().keySet();
         return approvals(_ -> {}).values().stream()
                 .filter(signed -> signed.size() > roster.group(0).maxFaulty())
                 .map(List::getFirst)
@@ -305,7 +307,7 @@ public final class RecoveryFolder {
      *
      * @throws ConfigException unless a quorum has signed one plan, and more than f of them with their present keys
      */
-    Approved approved() throws IOException {
+    SignedRecovery approved() throws IOException {
         var problems = new StringBuilder();
         List<SignedPlan> most =
                 mostApproved(problem -> problems.append(' ').append(problem).append('.'));
@@ -322,7 +324,7 @@ public final class RecoveryFolder {
                             + " files that `tally recover sign` writes." + problems);
         }
 
-        return new Approved(
+        return new SignedRecovery(
                 new ApprovedRecovery(most.getFirst().plan(), approvals),
                 most.getFirst().bases());
     }

@@ -17,6 +17,7 @@ import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -43,7 +44,6 @@ public final class RecoveryReview {
     private final Set<Integer> suppliers = new TreeSet<>();
 
     private final Set<Integer> damaged = new TreeSet<>();
-    private final Set<Integer> mayNameThemselves = new TreeSet<>();
     private final RecoveryPlanner planner;
     private final ReceiptWitnesses witnesses;
     private final @Nullable RecoveryPlan approved;
@@ -52,9 +52,11 @@ public final class RecoveryReview {
     /**
      * @param rosterWith gives the roster with the groups up to the one named
      * @param receipts by their files
+     * @param earlier the signer's own copies of the folders of enacted recoveries, which it trusts
      * @throws ConfigException if the signer's own report is missing or wrong
      */
-    public RecoveryReview(Path path, IntFunction<Roster> rosterWith, int signer, Map<Path, ShownReceipt> receipts)
+    public RecoveryReview(
+            Path path, IntFunction<Roster> rosterWith, int signer, Map<Path, ShownReceipt> receipts, List<Path> earlier)
             throws IOException {
         var founding = new RecoveryFolder(path, rosterWith.apply(0));
         NodeReport own = ownReport(founding, signer);
@@ -75,6 +77,9 @@ public final class RecoveryReview {
         if (vouched != null) {
             planner.addApproved(vouched.bases());
         }
+        for (Path kept : earlier) {
+            planner.addApproved(enactedFrom(kept, own));
+        }
         witnesses = new ReceiptWitnesses(planner);
         Map<Integer, String> invalid = folder.addReportsTo(planner);
         children = Math.max(GroupTree.childrenOfRoot(roster.groups().size()), planner.children());
@@ -82,7 +87,7 @@ public final class RecoveryReview {
         addSupplies(own, then);
         addGovernanceCopies(own.number(), rosterWith);
         try {
-            outcome = planner.plan(folder.plansOfAQuorum());
+            outcome = planner.plan(folder.plansOfAQuorum().keySet());
         } catch (InvalidProofException e) {
             throw new ConfigException("Nothing was signed, because " + e.getMessage() + ".", e);
         }
@@ -102,16 +107,18 @@ public final class RecoveryReview {
                 .forEach(member -> shortcomings.putIfAbsent(member, "claims batches that only retired keys vouch for"));
         outcome.strayed().forEach(member -> shortcomings.put(member, "holds batches that an earlier recovery gave up"));
         damaged.retainAll(outcome.unsupplied());
-        mayNameThemselves.addAll(damaged);
-        for (int member : outcome.unheeded()) {
-            if (shortcomings.putIfAbsent(
-                            member,
-                            "remembers an earlier recovery that nothing proves (see docs/guides/recovery.md before you name it)")
-                    == null) {
-                mayNameThemselves.add(member);
-            }
-        }
         receipts.forEach((file, receipt) -> judge(file, receipt.batch().header()));
+    }
+
+    private RecoveryBases enactedFrom(Path kept, NodeReport own) throws IOException {
+        Map<RecoveryPlan, RecoveryBases> plans = new RecoveryFolder(kept, roster).plansOfAQuorum();
+        plans.keySet().removeIf(plan -> plan.group() != own.group() || plan.number() >= own.number());
+        if (plans.size() != 1) {
+            throw new ConfigException(
+                    "Nothing was signed, because " + kept + " is not the folder of an earlier recovery of group "
+                            + own.group() + ", with the approvals of a quorum.");
+        }
+        return plans.values().iterator().next();
     }
 
     private void addReceipt(Path file, ShownReceipt receipt, int group) {
@@ -157,6 +164,11 @@ public final class RecoveryReview {
     }
 
     private void addSupplies(NodeReport own, Roster then) throws IOException {
+        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+            new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
+                    .lastRecovery()
+                    .ifPresent(planner::addEarlier);
+        }
         for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
             var file = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES);
             addSupplied(member, file).ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
@@ -234,7 +246,7 @@ public final class RecoveryReview {
 
     /** True if the plan keeps all that the member's node can supply, although it has a shortcoming. */
     public boolean mayNameItself(int member) {
-        return mayNameThemselves.contains(member);
+        return damaged.contains(member);
     }
 
     /** How many partitions keep at least one batch. */
@@ -250,6 +262,11 @@ public final class RecoveryReview {
     /** The members whose nodes are on a branch that an earlier recovery gave up. */
     public Set<Integer> strayed() {
         return outcome.strayed();
+    }
+
+    /** The numbers of the earlier recoveries whose losses the plan may pass off as kept. */
+    public Set<Long> unsettled() {
+        return outcome.unsettled();
     }
 
     /** By member, why the plan may lack something that it holds. */

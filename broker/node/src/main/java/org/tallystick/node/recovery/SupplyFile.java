@@ -4,6 +4,7 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +22,12 @@ import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * What one node supplies: ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then its signature. Ranges and
+ * What one node supplies: its last recovery, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then its signature. Ranges and
  * headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
  * have ranges alone.
  */
@@ -34,6 +36,7 @@ final class SupplyFile {
     private static final int HEADER = 2;
     private static final int SEAL = 3;
     private static final int STRANDED = 4;
+    private static final int RECOVERY = 5;
 
     /** @param isWhole false if damage kept the node from supplying all that it should */
     private record Ending(boolean isWhole, Signature signature) {}
@@ -59,6 +62,7 @@ final class SupplyFile {
             Digest exchange,
             int number,
             SigningKey nodeKey,
+            @Nullable SignedRecovery last,
             BiPredicate<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
             List<CertifiedHeader> headers)
             throws IOException {
@@ -67,6 +71,9 @@ final class SupplyFile {
                 addToHash(part);
                 parts.accept(part);
             };
+            if (last != null) {
+                hashed.accept(out -> out.u8(RECOVERY).put(last));
+            }
             boolean isWhole = ranges.test(
                     hashed::accept,
                     range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
@@ -74,6 +81,17 @@ final class SupplyFile {
             Signature signature = nodeKey.sign(message(exchange, number, isWhole));
             parts.accept(out -> out.u8(SEAL).bool(isWhole).put(signature));
         });
+    }
+
+    /** The recovery that its node had last enacted, not yet verified. */
+    Optional<SignedRecovery> lastRecovery() throws IOException {
+        var found = new ArrayList<SignedRecovery>();
+        var _ = folder.read(member, kind, in -> in.raw(in.remaining()), part -> {
+            if (found.isEmpty() && part.length > 0 && part[0] == RECOVERY) {
+                found.add(afterFirstByte(part, SignedRecovery::read));
+            }
+        });
+        return found.stream().findFirst();
     }
 
     /** Returns what is wrong with the file, if anything is. The parts before that have been handed out. */
@@ -100,7 +118,7 @@ final class SupplyFile {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
             } else if (part[0] == STRANDED) {
                 stranded.accept(afterFirstByte(part, SuppliedRange::read));
-            } else {
+            } else if (part[0] != RECOVERY) {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);
                 lastHeight = next.range().last().height();

@@ -68,7 +68,7 @@ class SigningAgainTest {
             review(member).sign(authorities.get(member));
         }
 
-        assertThat(folder().approved().recovery().plan()).isEqualTo(approved);
+        assertThat(folder().approved().approved().plan()).isEqualTo(approved);
     }
 
     /** OPS-203. The leaver's report is part of the plan, and its approval part of the quorum. */
@@ -79,7 +79,7 @@ class SigningAgainTest {
         roster = roster.with(new Amendment(new SeatChange(1, 4, newcomer, false, List.of(node)), 1, null));
 
         assertThat(review(0).plan()).isEqualTo(approved);
-        assertThat(folder().approved().recovery().plan()).isEqualTo(approved);
+        assertThat(folder().approved().approved().plan()).isEqualTo(approved);
     }
 
     /** Two liars and thieves of three retired keys could have made such a folder. */
@@ -125,7 +125,7 @@ class SigningAgainTest {
     }
 
     private RecoveryReview review(int signer) throws IOException {
-        return new RecoveryReview(path, _ -> roster, signer, Map.of());
+        return new RecoveryReview(path, _ -> roster, signer, Map.of(), List.of());
     }
 
     private RecoveryFolder folder() {

@@ -14,6 +14,7 @@ import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.SignedRecovery;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
@@ -145,6 +146,11 @@ public sealed interface ToClient extends Encodable {
     record Deliver(CertifiedRange range) implements ToClient {
         /** What precedes the range's own bytes. */
         public static final Encodable PREFIX = out -> out.u8(6);
+
+        /** A delivery that ends after a blank header. A library that lacks the level reads no further, and tells its user to upgrade. */
+        public static Encodable statingOnly(int level) {
+            return out -> out.put(PREFIX).u32(1).u16(0).u8(level).raw(new byte[BatchHeader.BYTES - Short.BYTES - 1]);
+        }
 
         @Override
         public void write(ByteWriter out) {

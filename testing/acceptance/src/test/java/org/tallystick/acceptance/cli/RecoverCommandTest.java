@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -277,6 +280,43 @@ class RecoverCommandTest {
         assertThat(read(" --only-member " + nameOf(6))).containsExactly("first", "second", "third", "fourth");
     }
 
+    /** All report from empty folders, and the first member's supply comes first without its recovery, as a liar's might. */
+    @Test
+    void noPlanIsSignedWithoutProofOfWhatAnEarlierRecoveryKept() throws IOException {
+        exchange.killAll();
+        report(1, ALL);
+        ALL.forEach(member -> onNode("supply", member).succeeded());
+        FIVE.forEach(member -> sign(member, "").succeeded());
+        enactAndStart(FIVE);
+        publish("second").succeeded();
+        assertThat(read(" --only-member " + nameOf(0))).contains("second");
+        exchange.node(0).stop();
+        exchange.killAll();
+        Files.move(folder.resolve("recovery"), folder.resolve("recovery-1"));
+        Files.move(dataOf(0), folder.resolve("backup-0"));
+        FIVE.forEach(member -> exchange.node(member).wipe());
+        report(2, FIVE);
+        restore(List.of(0));
+        onNode("supply", 0).succeeded();
+        String check = without(LAST_TWO) + " --check";
+        String plan = sign(1, check).succeeded().out();
+
+        dropFirstPart(folder.resolve("recovery/" + nameOf(0) + ".batches"));
+
+        sign(1, check).failedSaying("the proof of recovery 1", "--earlier");
+        sign(1, check + " --earlier recovery").failedSaying("not the folder of an earlier recovery");
+        assertThat(sign(1, check + " --earlier recovery-1").succeeded().out()).isEqualTo(plan);
+        assertThat(sign(1, check + " --without-earlier").succeeded().out()).isNotEqualTo(plan);
+    }
+
+    private static void dropFirstPart(Path supply) throws IOException {
+        byte[] bytes = Files.readAllBytes(supply);
+        int start = "tallystick-recovery-batches-1\n".length();
+        int end = start + Integer.BYTES + ByteBuffer.wrap(bytes).getInt(start);
+        Files.write(supply, Arrays.copyOf(bytes, start));
+        Files.write(supply, Arrays.copyOfRange(bytes, end, bytes.length), StandardOpenOption.APPEND);
+    }
+
     @Test
     void aTopicThatIsCreatedAfterALossOfGovernanceCannotPassForTheLostOne() throws Exception {
         backUp(FIVE);
@@ -393,7 +433,7 @@ class RecoverCommandTest {
         for (int member : List.of(0, 1)) {
             DamagedFiles.assertEachIsNamed(recovery.resolve(nameOf(member) + ".report"), () -> {
                 var review = new RecoveryReview(
-                        recovery, group -> CharterFile.addTo(exchange.roster(), folder, group), 0, Map.of());
+                        recovery, group -> CharterFile.addTo(exchange.roster(), folder, group), 0, Map.of(), List.of());
                 return review.shortcomings().toString();
             });
         }
