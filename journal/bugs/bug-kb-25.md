@@ -8,6 +8,6 @@
 
 **Fix.** A name beyond the head counts only if its directory is sealed and no recovery has given it up. `nextOnDisk` uses the test that reads use. `LostTopics` deletes the objects of each partition in the store that the catalog calls lost.
 
-**Cost and limits.** A lost topic's own retention is lost with it, and its objects may be the only copy. So they stay for 30 days after the recovery.
+**Cost and limits.** A lost topic's own retention is lost with it, and its objects may be the only copy. So they stay for 30 days after the recovery, and until they are [rescued](bug-ops-405.md).
 
 **Test.** `ColdFolderTest.aFalseNameBeyondTheHeadStopsNoResumePoint` and the one after it, and `BackupWithColdHistoryTest.aLostTopicLeavesTheStoresAfterTheDefaultRetention`.

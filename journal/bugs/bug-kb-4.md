@@ -14,10 +14,17 @@
 
 **The rest of a damaged block.** Where another member's batches end inside such a block, `supply` reads on from there without the checksum. It hands those batches out only if their hashes lead to the block's certificate, and its signatures verify.
 
-**What remains.** Each of these is shown as a `LOSS`.
+**Saving what no log can keep.** `tally recover rescue` writes out every intact message that the signed plan gives up. In a damaged block it finds each batch by its header, so a rotten table of lengths or certificate costs nothing.
+Where no certificate proves a batch, each slice must bear its publisher's signature, and is marked as uncertified. A move of a damaged block used to leave an empty one, and now keeps its bytes, under a checksum that still fails.
+Also, a report used to pass over a store's whole last segment beyond a gap if only its last block was damaged. That was found by reading, and has no test.
+
+**What remains.** These are shown as a `LOSS`, and lose their place in the log, although they can be rescued.
 
 - What follows a batch that nobody holds. No fix is possible: offsets have no gaps (P2), and each later batch names the lost one's hash.
-- The batches before it in the same stored block. A block keeps only its last certificate, and a base needs a quorum's proof of its own, from which the new view starts. For blocks that are already stored those proofs are gone. A new kind of base, which the authorities' signatures alone prove, could keep them. It would change the view change, and was not tried.
-- The rest of a block whose own certificate or table of lengths has rotted, or which was moved since, if no other member holds it.
+- The batches before it in the same stored block, and a block whose certificate or table of lengths has rotted. A block keeps only its last certificate, and a log must end in one.
+  The stopped nodes could attest the last sound batch anew, but a certificate names a view, and the true one went with the old certificate. With the block's last view, the new one could outrank a true certificate of a later batch, which the plan would then lose.
+  With an earlier view, it could join an honest leader's vote for an abandoned batch to make evidence of two proposals. That leaves blocks in which the view provably did not change and no header has rotted. For those it was not built.
 
-**Test.** `RecoveryFromARottenDiskTest`: `aDamagedFolderReportsWhatItProves`, `theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches` and `anotherMembersBatchesBridgeTheDamage`. `LockAboveDamageTest`.
+The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, the other slices of a rotten batch in a journal segment, or a file whose directory has rotted. Sealed messages stay sealed.
+
+**Test.** `RecoveryFromARottenDiskTest`: `aDamagedFolderReportsWhatItProves`, `theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches` and `anotherMembersBatchesBridgeTheDamage`. `LockAboveDamageTest`. For the rescue, `theIntactMessagesBesideALostOneAreRescued`, `RemainsTest` and `ColdFolderTest.theOtherBatchesOfARottenBlockCanBeRescued`.

@@ -11,6 +11,11 @@
 **Cost and limits.** A store of level 2 holds the governance log only up to the last change of the roster. Topics that were created since both that and the backups are named, but cannot be kept unless some member holds their creation.
 
 **Why no fix is possible for those.** A batch names its partition by a number. The topic's name, its creator, its terms and its rights are only in the record that created it, which the previous release never stored, and no later code can make it have done so.
-To keep the batches under a new record would need a certificate for a governance log that never was, or let the signers put old messages under any name and any readers, against P10. The segments stay in the store for 30 days. A node of this release stores the whole governance log within seconds of its start, at any level.
+To keep the batches under a new record would need a certificate for a governance log that never was, or let the signers put old messages under any name and any readers, against P10. A node of this release stores the whole governance log within seconds of its start, at any level.
 
-**Test.** `ColdFolderTest.aRecoveryFindsAPartitionByItsSegmentsAlone`. `BackupWithColdHistoryTest.aTopicIsKeptWhoseSegmentsAloneHaveSurvived` is marked as a known bug.
+**The messages are saved.** A model that checked this argument found that it holds for the topic, but not for its messages. `tally recover rescue` now verifies the segments against the roster, and writes their messages out by partition number. It claims no name.
+The segments used to be deleted after 30 days, and now also wait for that command. Sealed messages stay sealed.
+
+An app's receipt can prove the topic's name and place, by a checkpoint of the governance log. That is not enough to bring the topic back: every node replays that log's batches, and a checkpoint holds only hashes of them. Nor would it show a later change of the rights.
+
+**Test.** `BackupWithColdHistoryTest.aLostTopicLeavesTheStoresAfterTheDefaultRetention`, `ColdFolderTest.aRecoveryFindsAPartitionByItsSegmentsAlone`. `BackupWithColdHistoryTest.aTopicIsKeptWhoseSegmentsAloneHaveSurvived` is marked as a known bug.

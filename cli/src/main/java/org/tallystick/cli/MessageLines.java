@@ -7,8 +7,15 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.recovery.Rescue;
 
 /** A message as one line of output. Whatever its publisher wrote, it cannot pass for two. */
 final class MessageLines {
@@ -40,25 +47,52 @@ final class MessageLines {
                 .put("partition", message.partition())
                 .put("offset", message.offset())
                 .put("time", Instant.ofEpochMilli(message.timeMillis()).toString());
-        json.putObject("publisher")
-                .put("member", message.publisherMember())
-                .put("app", message.publisherApp())
-                .put("key", message.publisher().app().keys().signing().toString())
-                // As text, since JSON's readers round numbers above 2^53.
-                .put("instance", Long.toString(message.publisher().instance()))
-                .put("sequence", message.sequence());
-        putBytes(json, "key", message.key());
-        putBytes(json, "value", message.value());
-        ArrayNode headers = json.putArray("headers");
-        for (Header header : message.headers()) {
-            putBytes(headers.addObject().put("name", header.name()), "value", header.value());
-        }
+        putPublisher(json, message.publisherMember(), message.publisher(), message.sequence());
+        putContent(json, message.content());
         if (!message.isDecodable()) {
             json.put("undecodableBase64", message.plainRecord());
         }
         json.put("chainHash", message.chainHash().toString()).put("possiblyStale", message.possiblyStale());
         // JSON escapes only the controls of ASCII.
         return (isTerminal ? SafeText.printable(json.toString()) : json.toString()).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** One record of a rescued slice. It names no topic, since the proof of that may be lost. */
+    static byte[] json(Rescue.Found found, int index, byte[] record, Roster roster) {
+        BatchHeader batch = found.batch();
+        Slice slice = found.slice();
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("partitionId", batch.partition())
+                .put("offset", found.firstOffset() + index)
+                .put("time", Instant.ofEpochMilli(batch.timeMillis()).toString());
+        String member = roster.memberNameIn(Math.min(batch.epoch(), roster.epoch()), slice.member());
+        putPublisher(json, member, slice.publisher(), slice.firstSequence() + index);
+        try {
+            putContent(json, Content.decode(record));
+        } catch (MalformedException undecodable) {
+            json.put("undecodableBase64", record);
+        }
+        return json.put("certified", found.isCertified()).toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static void putPublisher(ObjectNode json, String member, PublisherId publisher, long sequence) {
+        json.putObject("publisher")
+                .put("member", member)
+                .put("app", publisher.app().name())
+                .put("key", publisher.app().keys().signing().toString())
+                // As text, since JSON's readers round numbers above 2^53.
+                .put("instance", Long.toString(publisher.instance()))
+                .put("sequence", sequence);
+    }
+
+    private static void putContent(ObjectNode json, Content content) {
+        putBytes(json, "key", content.key());
+        putBytes(json, "value", content.value());
+        ArrayNode headers = json.putArray("headers");
+        for (Header header : content.headers()) {
+            putBytes(headers.addObject().put("name", header.name()), "value", header.value());
+        }
     }
 
     private static void putBytes(ObjectNode json, String name, byte @Nullable [] bytes) {

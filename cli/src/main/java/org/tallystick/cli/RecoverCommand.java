@@ -13,6 +13,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.recovery.NodeRecovery;
 import org.tallystick.node.recovery.RecoveryFolder;
+import org.tallystick.node.recovery.Rescue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -82,7 +83,33 @@ final class RecoverCommand {
                     "This run excuses no forgotten votes, because the plan holds no waiting report of this very disk."
                             + " If the node has forgotten any, it rejoins in the ordinary way.");
         }
+        if (enacted.plan().lossCount() > 0) {
+            System.out.println(
+                    "The plan has a LOSS. Before you start the node, run `tally recover rescue`, which saves those"
+                            + " of the lost messages that are still intact here.");
+        }
         System.out.println("Start the node. Once publishing has resumed, one member runs `tally recover record`.");
+    }
+
+    @Command(
+            description =
+                    "If the signed plan has a LOSS: write the lost messages that the node's data folder or cold history still holds to a file.")
+    void rescue(
+            @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
+            @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+            @Option(
+                            names = "--out",
+                            paramLabel = "FILE",
+                            required = true,
+                            description = "A new file, for one line of JSON for each message.")
+                    Path out)
+            throws IOException {
+        NodeConfig node = NodeConfig.read(config);
+        var rescue = new Rescue(node, folder, RecoverCommand::note);
+        try (var file = new RescueFile(out, node.seat().roster())) {
+            rescue.writeTo(file);
+            System.out.println(file.summary());
+        }
     }
 
     @Command(
@@ -164,6 +191,10 @@ final class RecoverCommand {
     }
 
     private static NodeRecovery nodeOf(Path config, Path folder) {
-        return new NodeRecovery(NodeConfig.read(config), folder, note -> System.err.println(SafeText.printable(note)));
+        return new NodeRecovery(NodeConfig.read(config), folder, RecoverCommand::note);
+    }
+
+    private static void note(String text) {
+        System.err.println(SafeText.printable(text));
     }
 }

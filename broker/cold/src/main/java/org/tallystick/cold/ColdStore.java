@@ -21,6 +21,10 @@ public record ColdStore(ObjectStore objects, Seal seal, ColdSettings settings) i
         return new BackupUpdate(store, journal, new NodeBucket(this, seat, new ColdCounters(_ -> {})), seat, notes);
     }
 
+    public GivenUpSegments givenUpBy(Seat seat) {
+        return new GivenUpSegments(new NodeBucket(this, seat, new ColdCounters(_ -> {})));
+    }
+
     /** Tries all that the node will do with the store, on an object of its own. It leaves nothing behind. */
     public void probe(Seat seat) throws IOException {
         new NodeBucket(this, seat, new ColdCounters(_ -> {})).probe();

@@ -10,7 +10,8 @@ import org.tallystick.storage.history.LocalLog;
 
 /**
  * Expires the objects of topics whose creation a recovery has lost. No trim point will ever pass them, and their retention is lost too.
- * They may be the only copy of what was lost, so they stay for the default retention from that recovery on, by certified time.
+ * They may be the only copy of what was lost, so they stay until an operator has rescued their messages, and at least for the default
+ * retention from that recovery on, by certified time.
  */
 final class LostTopics {
     private final ColdParts parts;
@@ -25,7 +26,9 @@ final class LostTopics {
         long statedAt = local.recoveryStatedAt();
         if (statedAt > 0 && isLongAgo(statedAt)) {
             for (int partition : parts.bucket().partitions()) {
-                if (local.isLost(partition) && parts.store().height(partition) == 0) {
+                if (local.isLost(partition)
+                        && parts.store().height(partition) == 0
+                        && parts.bucket().isReleased(partition)) {
                     delete(partition);
                 }
             }
@@ -56,6 +59,9 @@ final class LostTopics {
         for (SegmentName name : names) {
             bucket.delete(name);
             parts.counters().expiredSegments.increment();
+        }
+        if (names.size() < NodeBucket.KEYS_PER_LISTING) {
+            bucket.deleteRelease(partition);
         }
     }
 }

@@ -157,6 +157,20 @@ final class NodeBucket {
         delete(resumeKeyOf(partition));
     }
 
+    /** Notes that an operator has rescued the messages of a partition which a recovery keeps nothing of. */
+    void putRelease(int partition) throws IOException {
+        store(releaseKeyOf(partition), seal.close(releaseKeyOf(partition), new byte[0]));
+    }
+
+    boolean isReleased(int partition) throws IOException {
+        return sealed(partition, "the release", releaseKeyOf(partition), _ -> true)
+                .isPresent();
+    }
+
+    void deleteRelease(int partition) throws IOException {
+        delete(releaseKeyOf(partition));
+    }
+
     /** The names of the partition's stored trim points that sort after this one. */
     List<String> startsAfter(int partition, String name) throws IOException {
         String folder = startFolderOf(partition);
@@ -384,6 +398,10 @@ final class NodeBucket {
 
     private String resumeKeyOf(int partition) {
         return folderOf(partition) + "resume";
+    }
+
+    private String releaseKeyOf(int partition) {
+        return folderOf(partition) + "rescued";
     }
 
     private String startFolderOf(int partition) {

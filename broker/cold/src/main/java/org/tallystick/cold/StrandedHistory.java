@@ -94,7 +94,8 @@ public final class StrandedHistory {
         var ends = new ArrayList<QuorumProof>();
         for (int partition : bucket.partitions()) {
             for (SegmentName name : namesBeyondTheFolder(partition).reversed()) {
-                CertifiedRange last = blockOf(name, name.lastHeight(), verifier).orElse(null);
+                CertifiedRange last =
+                        lastSoundBlockOf(name).filter(this::isProven).orElse(null);
                 if (last != null) {
                     ends.add(last.certificate());
                     break;
@@ -104,12 +105,21 @@ public final class StrandedHistory {
         return ends;
     }
 
+    private Optional<CertifiedRange> lastSoundBlockOf(SegmentName name) throws IOException {
+        for (SegmentDirectory.Entry entry : entriesOf(name).reversed()) {
+            Optional<CertifiedRange> block = blockOf(name, entry.last().height());
+            if (block.isPresent()) {
+                return block.filter(_ -> entry.last().height() > store.height(name.partition()));
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Batches that begin just above that height. They may need an {@linkplain #anchored anchor}. */
     private Optional<CertifiedRange> after(int partition, long height) throws IOException {
         for (SegmentName name :
                 ColdLog.holding(bucket.namesFrom(partition, height + 1, NodeBucket.MAX_CANDIDATES), height + 1)) {
-            CertifiedRange block =
-                    blockOf(name, height + 1, verifier.trustingRetiredKeys()).orElse(null);
+            CertifiedRange block = blockOf(name, height + 1).orElse(null);
             if (block != null) {
                 return Optional.of(new CertifiedRange(
                         block.batches().stream()
@@ -123,15 +133,18 @@ public final class StrandedHistory {
 
     private List<CertifiedRange> blocksOf(SegmentName name) throws IOException {
         var blocks = new ArrayList<CertifiedRange>();
-        try {
-            for (SegmentDirectory.Entry block : bucket.directoryOf(name).blocks()) {
-                blockOf(name, block.last().height(), verifier.trustingRetiredKeys())
-                        .ifPresent(blocks::add);
-            }
-        } catch (MalformedException damaged) {
-            // It is another gap.
+        for (SegmentDirectory.Entry entry : entriesOf(name)) {
+            blockOf(name, entry.last().height()).ifPresent(blocks::add);
         }
         return blocks;
+    }
+
+    private List<SegmentDirectory.Entry> entriesOf(SegmentName name) throws IOException {
+        try {
+            return bucket.directoryOf(name).blocks();
+        } catch (MalformedException anotherGap) {
+            return List.of();
+        }
     }
 
     /** The range with a proof by keys in use, unless that takes batches which neither this node nor those others have. */
@@ -157,13 +170,13 @@ public final class StrandedHistory {
         }
     }
 
-    private Optional<CertifiedRange> blockOf(SegmentName name, long height, Verifier judge) throws IOException {
+    private Optional<CertifiedRange> blockOf(SegmentName name, long height) throws IOException {
         try {
             SegmentDirectory directory = bucket.directoryOf(name);
             for (SegmentDirectory.Entry block : directory.blocks()) {
                 if (block.last().height() >= height) {
                     CertifiedRange range = bucket.bodyOf(name, directory, block);
-                    judge.verify(range);
+                    verifier.trustingRetiredKeys().verify(range);
                     return Optional.of(range)
                             .filter(_ -> !store.localLog().enactedRecovery().givesUp(range.certificate()));
                 }

@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.cold.PeersLog.PARTITION;
@@ -34,6 +35,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.history.Remains;
 
 class ColdFolderTest extends ColdHistoryContract {
     /** Even the smallest segment is uploaded by then. */
@@ -638,6 +640,45 @@ class ColdFolderTest extends ColdHistoryContract {
 
             assertThatThrownBy(() -> open(segment.name(), flipped), "bit %d", bit)
                     .isInstanceOf(MalformedException.class);
+        }
+    }
+
+    @Test
+    void theOtherBatchesOfARottenBlockCanBeRescued() throws IOException {
+        log.publish(20, 1000);
+        node.follow();
+        goCold();
+        String key = objects.segments().getFirst();
+        byte[] bytes = objects.get(key, 0, Limits.MIB).orElseThrow();
+        byte[] signature = log.store
+                .readBatch(PARTITION, 10)
+                .orElseThrow()
+                .batch()
+                .slice(0)
+                .authorship()
+                .signature()
+                .encode();
+        bytes[new String(bytes, ISO_8859_1).indexOf(new String(signature, ISO_8859_1))] ^= 1;
+        objects.put(key, bytes);
+
+        Remains remains = new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
+                .givenUpBy(log.seat())
+                .of(PARTITION, _ -> 3);
+
+        assertThat(remains.nextAfter(0)).isEqualTo(4);
+        assertThat(remains.rangeWith(10)).isEmpty();
+        for (long height : new long[] {9, 11}) {
+            assertThat(remains.fragmentsAt(height)
+                            .getFirst()
+                            .slices()
+                            .getFirst()
+                            .digest())
+                    .isEqualTo(log.store
+                            .readBatch(PARTITION, height)
+                            .orElseThrow()
+                            .batch()
+                            .slice(0)
+                            .digest());
         }
     }
 

@@ -2,6 +2,7 @@ package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.cold.ColdSettings;
+import org.tallystick.cold.GivenUpSegments;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
@@ -25,6 +27,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.machine.SimulatedBucket;
 import org.tallystick.simulator.machine.SimulatedMachine;
@@ -298,13 +301,23 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     }
 
     @Test
-    void aLostTopicLeavesTheStoresAfterTheDefaultRetention() {
+    void aLostTopicLeavesTheStoresAfterTheDefaultRetention() throws IOException {
         Topic lost = topicOf("lost", 1);
         desk.publish(lost, 0, "lost", 20_000);
         exchange.runFor(10 * SECOND);
         SimulatedBucket bucket =
                 Objects.requireNonNull(member(CUSTOMS).storage().bucket());
         recoverFromStoresOfLevelTwo();
+        GivenUpSegments givenUp =
+                bucket.open().givenUpBy(new Seat(exchange.context().keyring().latest(), 0, CUSTOMS));
+        assertThat(givenUp.of(lost.partitionId(0), _ -> 0)
+                        .rangeWith(1)
+                        .orElseThrow()
+                        .first()
+                        .header()
+                        .recordCount())
+                .isOne();
+        givenUp.release(lost.partitionId(0));
         publishAndCool(RETAINED_MESSAGES);
         assertThat(bucket.segments()).anyMatch(name -> name.partition() == lost.partitionId(0));
 
@@ -317,6 +330,9 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(bucket.segments())
                 .noneMatch(name -> name.partition() == lost.partitionId(0))
                 .anyMatch(name -> name.partition() == partition);
+        assertThat(Objects.requireNonNull(member(INSURER).storage().bucket()).segments())
+                .as("the segments of a member that has not rescued them")
+                .anyMatch(name -> name.partition() == lost.partitionId(0));
     }
 
     @Test

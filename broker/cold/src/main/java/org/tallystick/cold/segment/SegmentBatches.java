@@ -72,12 +72,17 @@ final class SegmentBatches {
     /** Hashes every batch, so the last one's hash vouches for all. */
     static List<Batch> read(ByteReader in, ChainHead parent, List<Author> authors) {
         var batches = new ArrayList<Batch>();
+        readInto(batches, in, parent, authors);
+        MalformedException.require(!batches.isEmpty(), "a block is empty");
+        return batches;
+    }
+
+    /** If it throws, the list has the batches before the one that could not be read. */
+    static void readInto(List<Batch> batches, ByteReader in, ChainHead parent, List<Author> authors) {
         for (int left = VarLongs.readUpTo(in, Limits.MAX_RANGE_BATCHES); left > 0; left--) {
             batches.add(
                     readEntry(in, batches.isEmpty() ? parent : batches.getLast().head(), authors));
         }
-        MalformedException.require(!batches.isEmpty(), "a block is empty");
-        return batches;
     }
 
     private static Batch readEntry(ByteReader in, ChainHead before, List<Author> authors) {

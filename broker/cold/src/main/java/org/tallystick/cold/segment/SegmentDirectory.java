@@ -1,6 +1,7 @@
 package org.tallystick.cold.segment;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -112,6 +113,17 @@ public record SegmentDirectory(List<Author> authors, List<Entry> blocks) impleme
                     hash(certificate, 0, certificate.length).equals(block.certificateHash), "a certificate is altered");
             return new CertifiedRange(batches, ByteReader.decode(certificate, QuorumProof::read));
         });
+    }
+
+    /** A damaged block's batches, as far as they can be told apart. Any of them may be altered. */
+    public List<Batch> uncheckedBatchesOf(Entry block, ByteBuffer bytes) {
+        var batches = new ArrayList<Batch>();
+        try {
+            SegmentBatches.readInto(batches, new ByteReader(bytes), block.parent, authors);
+        } catch (MalformedException damaged) {
+            // Nothing shows where the next one begins.
+        }
+        return batches;
     }
 
     static Digest hash(byte[] bytes, int from, int to) {

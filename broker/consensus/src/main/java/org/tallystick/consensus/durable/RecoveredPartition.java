@@ -1,7 +1,10 @@
 package org.tallystick.consensus.durable;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.SequenceTable;
@@ -26,4 +29,16 @@ public record RecoveredPartition(
         @Nullable Leaf prepared,
         @Nullable Leaf committed,
         @Nullable QuorumProof lock,
-        @Nullable LogSummary summary) {}
+        @Nullable LogSummary summary) {
+    /** The held batches that lead to the lock, lowest first. */
+    public List<Batch> lockedBatches() {
+        var byHash = new HashMap<Digest, Batch>();
+        held.forEach(batch -> byHash.put(batch.hash(), batch));
+        var path = new ArrayList<Batch>();
+        Batch batch = lock == null ? null : byHash.get(lock.leaf().batchHash());
+        for (; batch != null; batch = byHash.get(batch.header().parent())) {
+            path.addFirst(batch);
+        }
+        return path;
+    }
+}

@@ -21,7 +21,6 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
@@ -162,15 +161,7 @@ public final class StoppedReplica {
     private NodeReport.Claim claimOf(RecoveredPartition stored) {
         QuorumProof lock = Objects.requireNonNull(stored.lock());
         ChainHead head = headOf(stored);
-        var held = new HashMap<Digest, Batch>();
-        stored.held().forEach(batch -> held.put(batch.hash(), batch));
-        var path = new ArrayList<Batch>();
-        for (Batch batch = held.get(lock.leaf().batchHash());
-                batch != null;
-                batch = held.get(batch.header().parent())) {
-            path.addFirst(batch);
-        }
-        List<Batch> above = SuppliedRange.continuing(head, path);
+        List<Batch> above = SuppliedRange.continuing(head, stored.lockedBatches());
         return new NodeReport.Claim(
                 stored.partition(), lastIntactUpTo(head), above.isEmpty() ? null : new LockChain(lock, above));
     }

@@ -18,6 +18,9 @@ import org.tallystick.storage.journal.Checksums;
 
 /** A block in a history file: each batch's length, the batches or their places, one certificate and a checksum. */
 record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements Block {
+    /** Mixed into a checksum so that it fails. */
+    private static final int WRONG = 1;
+
     static void encode(RawRange rawRange, ByteWriter out) {
         int from = out.size();
         rawRange.writeWithLengths(out);
@@ -50,7 +53,31 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
     @Override
     public RawRange salvage(long afterHeight) throws IOException {
         MalformedException.require(entry.length() > Checksums.BYTES, "nothing is left of it");
-        return parse(BadSectors.readAround(disk, file(), entry.position(), entry.length()), countUpTo(afterHeight));
+        return parse(readAroundDamage(), countUpTo(afterHeight));
+    }
+
+    @Override
+    public ByteBuffer uncheckedBytesWith(long height) throws IOException {
+        byte[] bytes = readAroundDamage();
+        if (!entry.isScattered()) {
+            return ByteBuffer.wrap(bytes);
+        }
+        int index = countUpTo(height) - 1;
+        int length = ByteBuffer.wrap(bytes).getInt(Integer.BYTES * index);
+        long place = ByteBuffer.wrap(bytes).getLong(Integer.BYTES * entry.batchCount() + Long.BYTES * index);
+        try {
+            MalformedException.require(
+                    length >= 0 && length <= Limits.MAX_BATCH_BYTES && place >= 0 && (int) place >= 0,
+                    "its place is damaged");
+            return KeptSegments.read(disk, numbers, entry.file(), new long[] {place}, new int[] {length})
+                    .getFirst();
+        } catch (MalformedException damaged) {
+            return ByteBuffer.allocate(0);
+        }
+    }
+
+    private byte[] readAroundDamage() throws IOException {
+        return BadSectors.readAround(disk, file(), entry.position(), entry.length());
     }
 
     @Override
@@ -94,18 +121,33 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
         return (int) (height + 1 - firstHeight());
     }
 
-    /** Writes it for another file, with its batches. Damage gets no fresh checksum. */
-    void copyTo(ByteWriter out) throws IOException {
+    /** Writes it for another file, with its batches. Returns false if it is damaged, and then the copy is too. */
+    boolean copyTo(ByteWriter out) throws IOException {
         try {
             if (entry.isScattered()) {
                 encode(readAll(), out);
             } else {
-                // Bytes that were misread must not take the place of good ones.
                 out.raw(checked(readBytes()));
             }
+            return true;
         } catch (MalformedException damaged) {
-            // An empty block reads as damaged.
+            copyWhatIsLeft(out);
+            return false;
         }
+    }
+
+    /** No other member may have its sound batches. */
+    private void copyWhatIsLeft(ByteWriter out) throws IOException {
+        if (!entry.isScattered()) {
+            out.raw(readAroundDamage());
+            return;
+        }
+        int from = out.size();
+        for (long height = firstHeight(); height <= lastHeight(); height++) {
+            ByteBuffer batch = uncheckedBytesWith(height);
+            out.raw(batch.array(), batch.arrayOffset() + batch.position(), batch.remaining());
+        }
+        Checksums.append(out, from, WRONG);
     }
 
     private byte[] readBytes() throws IOException {

@@ -36,6 +36,11 @@ public interface Block {
         return Objects.requireNonNull(read(afterHeight, Room.ANY));
     }
 
+    /** Bytes among which that batch lay as it travels. Damage may have altered them, or left none. */
+    default ByteBuffer uncheckedBytesWith(long height) throws IOException {
+        return salvage(height - 1).batches().getFirst();
+    }
+
     default RawRange readAll() throws IOException {
         return Objects.requireNonNull(read(firstHeight() - 1, Room.ANY));
     }

@@ -340,9 +340,9 @@ final class SpaceReclaimer {
             if (suffix != null) {
                 file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
             } else {
-                archive.blockAt(block).copyTo(bytes.clear());
+                boolean isSound = archive.blockAt(block).copyTo(bytes.clear());
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
-                if (bytes.size() == 0) {
+                if (!isSound) {
                     unread.add(block);
                 }
             }
@@ -351,8 +351,7 @@ final class SpaceReclaimer {
         archive.adopt(file.finish(lifetime, 0));
         movedInTurnBytes += written;
         for (BlockEntry block : unread) {
-            archive.blockAt(block).copyTo(bytes.clear());
-            if (bytes.size() > 0) {
+            if (archive.blockAt(block).copyTo(bytes.clear())) {
                 return false;
             }
         }

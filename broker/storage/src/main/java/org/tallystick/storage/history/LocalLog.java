@@ -86,6 +86,10 @@ public final class LocalLog implements TrimState {
         storeState.atNextCheckpoint(partition, take);
     }
 
+    public Remains remainsOf(int partition) {
+        return new DiskRemains(blocks, partition);
+    }
+
     /** Like a read of the store, but only checksums vouch for the bytes. */
     public Optional<RawRange> read(int partition, long afterHeight, int softLimitBytes) {
         return new RangeReader(blocks).gather(partition, afterHeight, Long.MAX_VALUE, softLimitBytes);

@@ -22,7 +22,7 @@ public final class Checksums {
     }
 
     /** @param meant stands for what the bytes only refer to, so that it is covered too */
-    static void append(ByteWriter out, int from, int meant) {
+    public static void append(ByteWriter out, int from, int meant) {
         int checksum = of(out.array(), from, out.size() - from) ^ meant;
         out.u16(checksum >>> 16).u16(checksum & 0xffff);
     }

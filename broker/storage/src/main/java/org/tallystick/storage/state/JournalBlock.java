@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.archive.BatchLocation;
@@ -74,6 +75,15 @@ record JournalBlock(
             }
         }
         return OptionalLong.empty();
+    }
+
+    @Override
+    public ByteBuffer uncheckedBytesWith(long height) throws IOException {
+        try {
+            return batchAt(height);
+        } catch (MalformedException damaged) {
+            return ByteBuffer.allocate(0);
+        }
     }
 
     private ByteBuffer batchAt(long height) throws IOException {

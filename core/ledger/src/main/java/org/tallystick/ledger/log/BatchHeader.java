@@ -4,6 +4,7 @@ import static org.tallystick.ledger.codec.MalformedException.require;
 import static org.tallystick.ledger.codec.MalformedException.requireU32;
 import static org.tallystick.ledger.codec.MalformedException.requireU64;
 
+import java.nio.ByteBuffer;
 import org.tallystick.ledger.codec.BigEndian;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -95,6 +96,11 @@ public record BatchHeader(
 
     public static BatchHeader read(ByteReader in) {
         return in.fixed(BYTES, BatchHeader::at);
+    }
+
+    /** Whether a header that began there would name that place. */
+    public static boolean mayBeginAt(ByteBuffer bytes, int from, int partition, long height) {
+        return bytes.getInt(from + 6) == partition && bytes.getLong(from + 10) == height;
     }
 
     /** The constructor checks the ranges. */

@@ -164,6 +164,33 @@ class RecoveryFromARottenDiskTest {
                 .containsExactly("rotten message", "last message");
     }
 
+    /** KB-4. Nobody else holds the rotten message, so the log can keep nothing of its block. */
+    @Test
+    void theIntactMessagesBesideALostOneAreRescued() throws IOException {
+        paddingBytes = 0;
+        log("rotten", List.of(SURVIVOR), "first message", "rotten message", "last message");
+        log("sound", List.of(SURVIVOR), "sound message");
+        exchange.node(SURVIVOR).stop();
+        WIPED.forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
+        WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
+        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
+        onNode("supply", SURVIVOR).failedSaying("is incomplete");
+        onNode("rescue --out lost.jsonl", SURVIVOR).failedSaying("approval");
+        ALL.forEach(member -> assertThat(sign(member).succeeded().out()).contains("LOSS  kept to height 0"));
+
+        onNode("rescue --out lost.jsonl", SURVIVOR).succeeded();
+
+        assertThat(Files.readAllLines(folder.resolve("lost.jsonl")))
+                .satisfiesExactly(
+                        line -> assertThat(line)
+                                .contains("\"offset\":0,", "\"value\":\"first message\"", "\"certified\":false"),
+                        line -> assertThat(line)
+                                .contains("\"offset\":2,", "\"value\":\"last message\"", "\"certified\":true"));
+        onNode("rescue --out lost.jsonl", SURVIVOR).failedSaying("already exists");
+        assertThat(onNode("enact", 0).succeeded().out()).contains("tally recover rescue");
+    }
+
     /** Each message gets a certificate of its own, which those members then hold. */
     private void log(String topic, List<Integer> holders, String... messages) {
         tally("topic create " + topic + " --partitions 1").succeeded();

@@ -47,7 +47,7 @@ public final class SimulatedBucket implements ObjectStore {
         this.settings = settings;
     }
 
-    ColdStore open() {
+    public ColdStore open() {
         return new ColdStore(this, new Seal(List.of(new byte[Seal.KEY_BYTES])), settings);
     }
 
