@@ -27,4 +27,4 @@ proof that it can never be logged. Its acknowledgement shuts out all earlier ses
 
 The same reasoning shapes the delivery timeout. A slice that has been sent cannot be withdrawn, so only its future gives up.
 
-**Left open.** An earlier process that never pauses always has the next number on its way, and can keep its successor waiting.
+An earlier process that never pauses always has the next number on its way. [The members now hold it back](bugs/bug-kc-21.md) for its successor.

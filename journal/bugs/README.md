@@ -298,7 +298,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-703](bug-ops-703.md) | OPS-703: without a quorum, the lists exited 0 over old decisions |
 | [bug-ops-704](bug-ops-704.md) | OPS-704: a conduct was called ok when nobody had answered |
 | [bug-kc-10](bug-kc-10.md) | KC-10: subscribers get a message that has no valid receipt (open) |
-| [bug-kc-21](bug-kc-21.md) | KC-21: a restarted app waits while its older process never pauses (open) |
+| [bug-kc-21](bug-kc-21.md) | KC-21: a restarted app waited while its older process never paused |
 | [bug-client-602](bug-client-602.md) | CLIENT-602: a reader of a deaf member could wait just over a second |
 | [bug-kc-11](bug-kc-11.md) | KC-11: a restarted client believed retired keys again |
 | [bug-kc-13](bug-kc-13.md) | KC-13: a removed reader could open messages for eleven minutes |

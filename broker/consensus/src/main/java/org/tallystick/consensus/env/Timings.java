@@ -96,6 +96,9 @@ public final class Timings {
     /** An app may send this much of its rate in a burst. The debts at which leaders and voters step in are multiples of it. */
     public static final long RATE_BURST_MICROS = SECOND;
 
+    /** A publisher's older process is turned away for this long at most, so that its successor can get a slice in. */
+    public static final long GIVE_WAY_MICROS = 10 * SECOND;
+
     /** After one bad signature under a good tag, all of that member's are checked for this long. So the trick costs little. */
     public static final long SUSPICION_MICROS = 3_600 * SECOND;
 

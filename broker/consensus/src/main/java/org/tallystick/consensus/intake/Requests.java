@@ -51,6 +51,7 @@ public final class Requests {
     private final RequestMemory memory;
     private final RelayWindows windows;
     private final WaitingSlices waiting;
+    private final LaterSessions laterSessions;
 
     /**
      * Relayed slices for partitions that this replica may be about to hear of. Each peer has a queue of its own, so that
@@ -88,6 +89,7 @@ public final class Requests {
         this.knowsTheRights = knowsTheRights;
         this.windows = new RelayWindows(env);
         this.waiting = new WaitingSlices(env.seat().size());
+        this.laterSessions = new LaterSessions(env);
         this.memory = new RequestMemory(env.seat());
         this.earlyBytesByOrigin = new long[env.seat().size()];
         for (int origin = 0; origin < env.seat().size(); origin++) {
@@ -109,9 +111,7 @@ public final class Requests {
         }
         Verdict verdict = judge(partition, slice);
         if (verdict == Verdict.PASSED) {
-            if (isLocal(request)) {
-                env.effects().passed(slice.header());
-            }
+            onPassed(request, partition.chain.sequences().certified(slice.rowKey()));
         } else if (verdict == Verdict.ID_NOT_VALID) {
             if (isLocal(request) && isAllowed(partition, request)) {
                 // Its publisher can go on only with a proof of absence, and an idle partition would never make one
@@ -137,11 +137,23 @@ public final class Requests {
             // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
             refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
+                || (isLocal(request) && laterSessions.mustGiveWay(slice))
                 || request.slice().isIssuedAfter(epochs.at(partitions.governanceHeightToPropose()))
                 || !partitions.mayLog(partition, request.content(), partitions.governanceHeightToPropose())) {
             refuse(request, Refusal.BUSY);
         } else {
             queue(partition, request, verdict == Verdict.NEXT && fitsSharesOfEveryLeader(partition, request));
+        }
+    }
+
+    private void onPassed(PublisherQueue.Request request, SequenceState logged) {
+        Slice slice = request.content();
+        boolean isToBeShown = laterSessions.onPassed(slice, logged.session());
+        if (isLocal(request)) {
+            env.effects().passed(slice.header());
+            for (int member = 0; isToBeShown && member < env.seat().size(); member++) {
+                relays.send(member, request.submission());
+            }
         }
     }
 
@@ -472,8 +484,8 @@ public final class Requests {
             PublisherQueue.Request request = queue.first();
             queue.remove(request);
             release(request);
-            if (isLocal(request) && !request.content().isSameAs(logged)) {
-                env.effects().passed(request.content().header());
+            if (!request.content().isSameAs(logged)) {
+                onPassed(request, state);
             }
         }
         if (queue.isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
@@ -28,6 +29,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.world.MessageRecord;
@@ -56,7 +58,7 @@ public final class AppAudit {
     private final long[] lastVoteMicros;
     private final Map<String, Sent> sent = new HashMap<>();
     private final Set<AppId> honestApps = new HashSet<>();
-    private final Set<AppId> appsWithManyProcesses = new HashSet<>();
+    private final Map<AppId, ToLongFunction<SliceHeader>> processesOf = new HashMap<>();
     private final Set<String> logged = new HashSet<>();
     private final Set<String> disowned = new HashSet<>();
     /** By partition. A recovery may take one out of the catalog. */
@@ -110,7 +112,12 @@ public final class AppAudit {
 
     /** The app's publishers run side by side. Each keeps its instance through its renewals, and has an order of its own. */
     public void expectManyProcessesOf(AppId app) {
-        appsWithManyProcesses.add(app);
+        processesOf.put(app, slice -> slice.publisher().instance());
+    }
+
+    /** The app's processes share one ID at the same time, so only each session has an order. */
+    public void expectRivalProcessesOf(AppId app) {
+        processesOf.put(app, SliceHeader::session);
     }
 
     public boolean isAllHonestWork(Batch batch) {
@@ -132,7 +139,8 @@ public final class AppAudit {
             for (byte[] record : slice.records().toList()) {
                 log.add(new Logged(record, publisher, sequence++, batch));
                 if (honestApps.contains(publisher.app()) && batch.partition() != Catalog.GOVERNANCE_PARTITION) {
-                    long process = appsWithManyProcesses.contains(publisher.app()) ? publisher.instance() : 0;
+                    long process =
+                            processesOf.getOrDefault(publisher.app(), _ -> 0).applyAsLong(slice.header());
                     String text = textOf(plainOf(log.getLast()));
                     checkLogged(new Lane(publisher.app(), process, batch.partition()), text);
                     if (encryptedTopicOf(batch.partition()).isPresent()) {

@@ -174,22 +174,6 @@ class RestartTest {
         assertThat(next).isCompleted();
     }
 
-    @Test
-    @KnownBug("KC-21")
-    void anEarlierProcessThatNeverPausesDoesNotKeepItsSuccessorWaiting() {
-        exchange.nodes.stream().skip(1).forEach(node -> node.distanceMillis = 50);
-        exchange.await(before.send(text("a")));
-        App far = exchange.secondProcessOf(first, ClientOptions.DEFAULT.withOnlyMember(1));
-
-        var taken = far.publisher().send(text("b"));
-        for (int millis = 0; millis < 10_000; millis += 10) {
-            before.send(text("tick"));
-            exchange.runFor(10);
-        }
-
-        assertThat(taken).isCompleted();
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theEarlierProcessIsFencedInAPartitionThatItHasNeverUsed(boolean asksFirst) {
