@@ -491,6 +491,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-901](bug-gw-901.md) | GW-901: kafkajs could not repeat a record in any topic that had ever grown |
 | [bug-gw-701](bug-gw-701.md) | GW-701: a Java producer without idempotence was reordered while one of its groups of nodes was down |
 | [bug-client-611](bug-client-611.md) | CLIENT-611: after the members' clocks stepped back, a dead predecessor fenced the only process |
+| [bug-kc-20](bug-kc-20.md) | KC-20: a kafkajs producer keeps failing after a lost answer. It is open |
+| [bug-kc-24](bug-kc-24.md) | KC-24: Streams' own topics fill their member's share. It is open |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
 
 ## Commands, governance and recovery

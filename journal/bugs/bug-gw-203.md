@@ -14,11 +14,19 @@ Two simpler fixes were rejected. To note the time of a refresh when it succeeds 
 
 A client keeps a count for five minutes, so it went on placing keys by such a one long after the cut had ended. Now a gateway that learns of a growth ends every connection on which it has given an unconfirmed count. Clients ask again then.
 
+A gateway that was cut off from group 0 alone still logged records in the other groups, by the old count, for as long as the cut lasted. Without a quorum it now asks f + 1 members of any of the topic's groups before it gives a count, as a native publisher does. It waits 1.5 s for them, once in an outage, and asks again every 2 s.
+
 **What is left.** Keys that are placed during the cut go by the old count. Take two runs, in which a gateway reaches one member and no peer. In one the others are down, and nothing has grown. In the other they are cut off from it, and have added partitions. The gateway sees the same in both. In the first, P5 needs it to give the count, since no Kafka consumer reads without one. To withhold it was tried, and [stopped readers](bug-conn-402.md). A producer's request for metadata is the same as a consumer's, and the answer has no field for "possibly stale". So the old count itself cannot be avoided, unless a growth waits for every gateway, so that one which is down would veto it.
 
-A model that checked this argument found that it does not cover the misplaced keys. The gateway could refuse records with keys from a client that has an unconfirmed count. That has not been built. It would stop such producers in the other groups while group 0 is down. And the refusal would have to become final after a growth, because the Java client and librdkafka send a batch again to the same partition.
+A model that checked this argument found that it does not cover the misplaced keys, and proposed to hold back records with keys from a client that has an unconfirmed count. That was not built, for three reasons.
 
-**Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`. Its `aClientThatGotAnOldCountLosesItsConnectionOnceTheGatewayLearnsOfTheGrowth` has the last fix. What is left has a marked test in `OpenBugsTest`.
+1. **Holding back moves no key.** The Java client and librdkafka choose a record's partition once. After the cut they send the batch to the same one, so only a final refusal keeps it out.
+2. **The gateway that must refuse cannot know.** A client takes its queued batches to whichever gateway serves next, and after a cut that is seldom the one that gave the count. That one may be dead, and could store nothing while it was cut off. The next sees a key in partition 0, from a client that has just asked it and got the true count. It sees the same bytes from an app that names partition 0, which it must serve.
+3. **Where it can know, it would fail correct apps.** Every running producer asks again during a cut, and gets the unconfirmed count. Its queued records would all fail at a growth, though a message is promised to keep its first partition through every resend. With `acks=0` they would be lost.
+
+So what remains is a record that was placed before its gateway could know of the growth. A key's order is [not promised](../../docs/guides/governance.md#adding-partitions) for that, but a producer that starts after the growth can meet it.
+
+**Test.** `TopicsAsToldTest`, whose first two tests fail without the fix, and its `aHolderThatHasMissedAGrowthLeavesTheCountToTheStandbyThatHasSeenIt`. Its `aClientThatGotAnOldCountLosesItsConnectionOnceTheGatewayLearnsOfTheGrowth` has the closed connection, and `OneGroupDownTest#aGatewayThatIsCutOffFromGroupZeroLearnsOfAGrowthFromTheTopicsOwnGroup` fails without the last fix. What is left has a marked test in `OpenBugsTest`.
 
 ## Seed 201006
 

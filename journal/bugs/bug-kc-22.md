@@ -6,4 +6,6 @@ This bug is open. A model that read the documents and the code listed it.
 
 **What was weighed.** Nothing was built. A batch has one answer. To log its new rest and fail it would make an app that sends failed records again double those too. To log the rest and acknowledge it would lose records where the beginning only equals logged ones, as with an app that repeats a value under one timestamp.
 
+The rest could be logged safely where this gateway knows that it never acknowledged the beginning. That would narrow the bug, and has not been tried. It would not end it, since an acknowledgement can be lost, and a new gateway does not know.
+
 **Test.** `RenumberedBatchTest` has its marked test.

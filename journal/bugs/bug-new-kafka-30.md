@@ -28,4 +28,5 @@ A send that the app has begun meanwhile can overtake it, as kafkajs itself lets 
 
 **Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).
 
-A topic of one partition has no marks for such records, so any lost answer doubles them if it grows before the retry. A mark for each request would end that case, for a second round trip. That has not been built.
+**A topic of one partition** had no marks for such records, so any lost answer doubled them if it grew before the retry. kafkajs's requests now have a mark there too, for a second round trip. `UnnamedLibrary` knows kafkajs by its version of the request and by a field that it fills with 0, so Python's clients do not pay.
+One record is then led back. Several are never again dealt to one partition, so their send fails aloud. `KafkajsThroughFaultsTest#withoutItRecordsWithoutAKeyAreNotDoubledWhenATopicOfOnePartitionGrows` runs the real kafkajs, and shows a double in both stories without the fix.

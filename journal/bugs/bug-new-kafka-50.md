@@ -17,3 +17,5 @@ A recovery from before the gateway held its claim cannot have lost a successor, 
 **What was fixed.** [The search](bug-new-kafka-70.md#the-search) now serves these producers too, and compares their records without the timestamps. That takes 24 bytes more for each record found. They still fail where there is no search, where records without a key may have moved, and once they repeat a record that the search has found.
 
 **Test.** `RecoveredTopicTest#aProducerWithoutANameGoesOnTooAndARetryThatIsStampedAnewIsNotDoubled` shows the fix. What is left has `LostRunsTest#soDoesAProducerThatNeverRaisesItsEpoch`, which is marked as expected to fail.
+
+**Why it stays open.** It has [the cause of NEW-KAFKA-70](bug-new-kafka-70.md#why-the-rest-cannot-cost-only-time).

@@ -63,3 +63,11 @@ They also fail if the gateway was replaced while a logged batch was unacknowledg
 
 **A new producer in doubt.** One run of `LostRunsTest` failed the batch of a producer that had got its ID after the recovery. That whole test took 13 s, so most likely the claim was still valid from before the outage when the ID was given out, and lapsed just afterwards.
 An ID now waits for a new look at the claim, which costs a producer's start one round trip.
+
+## Why the rest cannot cost only time
+
+Take a gateway that starts after a recovery of the claim's group, and a producer's next batch for a topic in another group. In one run nothing was lost, and the batch is new. In the other a lost gateway had begun a run for it under a random ID, and a member still holds that slice.
+The claim, the partition and the batch are the same in both. The slice can be logged until its ID expires, which takes up to 30 minutes, and nothing can fence an ID that nobody knows. So to send the batch before then may double it, and to hold it that long outlasts every client's default timeout.
+Where the app may not read the topic, or the records are trimmed, not even the wait would tell.
+
+Only another design ends this: runs that are stored in their topic's own group, or Kafka's producer state in the replicas. Neither was tried.

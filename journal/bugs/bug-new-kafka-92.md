@@ -23,6 +23,11 @@ To refuse the first would hold up every such producer that connects anew, and to
 **Cost.** A producer that goes back to an older connection takes one more try. So does one that connects anew, and then sends a record which the app has stamped within the last minute, but before its previous one. The gateway keeps about 100 bytes for each of an app's last 28,000 such producers.
 
 **A second fix.** `LateRequests` now keeps the hashes of an app's last 28,000 requests. If one of those comes again as a connection's very first request, it is refused, whatever its timestamps. A further try of it is refused too, however late, unless the client has asked for the partitions or sends it to the same ones again. A late try has no client behind it to do so. That costs a repeated record on a new connection one more try, and Python's clients a second.
-`MovedRetriesTest#lateTriesWithTheAppsOwnTimestampsAreNotLoggedBesideTheirMovedRetry` and kafkajs's own story in `KafkajsThroughFaultsTest` show it. Two late tries that went to the same partitions, over a second apart, still pass.
+`MovedRetriesTest#lateTriesWithTheAppsOwnTimestampsAreNotLoggedBesideTheirMovedRetry` and kafkajs's own story in `KafkajsThroughFaultsTest` show it. Two late tries that went to the same partitions, over a second apart, still passed.
+
+**A third fix.** A model that checked the argument saw that it compared kafkajs with aiokafka. The gateway now [tells those apart](bug-new-kafka-30.md) whatever their client IDs, and refuses kafkajs's repeated records until it has asked for the partitions there. `MovedRetriesTest#norAreTwoThatWentToTheSamePartition` fails without that.
+An untested library that looks like kafkajs, and asks on another connection, cannot begin a connection with a repeated record. Its first other record ends that.
+
+What is left is a late question between two late tries, which is marked, and a late try at a gateway that never saw the retry or has forgotten it. That one sees a new producer's first request.
 
 **Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).

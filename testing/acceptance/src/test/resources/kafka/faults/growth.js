@@ -18,4 +18,14 @@ for (const remedy of [false, true]) for (const how of ['closed', 'timeout']) cas
   await sent
   return log => 'partitions ' + log.map(one => one.partition).sort()
 }))
+// One record can be led back to the first partition. Two are never dealt to the same one again.
+for (const records of [1, 2]) cases.push(play(`no key, ${records} a send`, { partitions: 1 }, async app => {
+  const admin = connect('grower').admin(); await admin.connect()
+  app.once({ dropAnswer: true })
+  const sent = app.send(...['v', 'w'].slice(0, records).map(value => ({ value })))
+  while ((await admin.fetchTopicOffsets(app.topic))[0].high === '0') await sleep(100)
+  await admin.createPartitions({ topicPartitions: [{ topic: app.topic, count: 7 }] })
+  await app.hangUp()
+  await sent
+}))
 Promise.all(cases).then(() => process.exit())

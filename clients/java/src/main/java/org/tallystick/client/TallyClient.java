@@ -177,6 +177,11 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.growTopic(command));
     }
 
+    /** A topic's partitions, as any one of the groups of nodes that host it shows them. It needs no group 0, and waits while none answers. */
+    public CompletableFuture<TopicLayout> layoutAtItsHosts(String topic) {
+        return call(() -> driver.engine.layoutAtItsHosts(topic));
+    }
+
     CompletableFuture<TopicLayout> confirmLayout(TopicLayout topic) {
         return call(() -> driver.engine.confirmLayout(topic));
     }

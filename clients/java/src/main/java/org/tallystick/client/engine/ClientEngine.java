@@ -151,6 +151,18 @@ public final class ClientEngine {
         return admin.grow(command);
     }
 
+    /** The topic with the partitions that members of any of its groups show. It outlasts any outage once the topic is found. */
+    public CompletableFuture<TopicLayout> layoutAtItsHosts(String name) {
+        var result = new CompletableFuture<TopicLayout>();
+        topics.find(
+                name,
+                routes.requestDeadline(),
+                topic -> topics.growth.catchUp(
+                        topic, () -> result.complete(topics.grown(topic)), result::completeExceptionally),
+                result::completeExceptionally);
+        return result;
+    }
+
     /** The topic with any partitions that a member has hidden. Call it just after a quorum has answered. */
     public CompletableFuture<TopicLayout> confirmLayout(TopicLayout topic) {
         var result = new CompletableFuture<TopicLayout>();

@@ -100,7 +100,9 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
                 : Futures.forEach(
                         // Or a short request could ask for a large topic a million times.
                         request.data().topics().stream().distinct().toList(),
-                        asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
+                        asked -> asked.name() == null
+                                ? find(app, asked.topicId(), hasQuorum)
+                                : find(app, asked.name(), hasQuorum));
         return topics.thenCompose(found -> AuthorizedOperations.addTo(answerWith(app, found), request, app));
     }
 
@@ -134,8 +136,11 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
                 .setTopics(new MetadataResponseTopicCollection(topics));
     }
 
-    private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {
+    private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name, boolean hasQuorum) {
         return app.usableTopic(ReceiptTopics.topicBehind(name))
+                .thenCompose(topic -> hasQuorum
+                        ? CompletableFuture.completedFuture(topic)
+                        : app.topics().asItsHostsShow(topic))
                 .thenApply(topic -> describe(app, name, topic))
                 .exceptionally(error -> {
                     short code = KafkaErrors.codeOf(error);
@@ -148,14 +153,14 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
                 });
     }
 
-    private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, Uuid id) {
+    private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, Uuid id, boolean hasQuorum) {
         return app.client()
                 .listTopics()
                 .thenCompose(all -> all.topics().stream()
                         .filter(topic ->
                                 !topic.isDeleted() && idOf(topic, false).equals(id))
                         .findFirst()
-                        .map(topic -> find(app, topic.name()).thenApply(found -> found.setTopicId(id)))
+                        .map(topic -> find(app, topic.name(), hasQuorum).thenApply(found -> found.setTopicId(id)))
                         .orElseGet(() -> CompletableFuture.completedFuture(new MetadataResponseTopic()
                                 .setName(null)
                                 .setTopicId(id)

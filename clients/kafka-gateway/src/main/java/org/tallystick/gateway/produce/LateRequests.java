@@ -55,13 +55,13 @@ final class LateRequests {
          *
          * @param listings how often the client has asked for partitions on this connection
          */
-        boolean mayBeLate(Arrival next, long listings) {
+        boolean mayBeLate(Arrival next, long listings, UnnamedLibrary library) {
             boolean wasTakenBefore = takenRecords.contains(next.records);
             // P4: a further late try would have other partitions. A client that has heard the refusal and does not ask
-            // sends the same.
+            // sends the same. kafkajs always asks.
             boolean mayBeAFurtherTry = wasTakenBefore
-                    && !refusedLayouts.contains(next.layout)
-                    && refusedLayouts.size() < MAX_REFUSED_LAYOUTS;
+                    && (library == UnnamedLibrary.KAFKAJS
+                            || (!refusedLayouts.contains(next.layout) && refusedLayouts.size() < MAX_REFUSED_LAYOUTS));
             if (suspicion != null
                     && (listings > suspicion.listings
                             || (next.atMillis - suspicion.sinceMillis > SUSPECT_MILLIS && !mayBeAFurtherTry))) {
@@ -75,7 +75,7 @@ final class LateRequests {
                     && (mayHaveOpenedLate || (latest != null && hasOvertaken(latest, next.stampMillis)))) {
                 suspicion = new Suspicion(serial, next.atMillis, listings);
             }
-            if (suspicion != null && mayBeAFurtherTry) {
+            if (suspicion != null && mayBeAFurtherTry && refusedLayouts.size() < MAX_REFUSED_LAYOUTS) {
                 refusedLayouts.add(next.layout);
             }
             return suspicion != null;

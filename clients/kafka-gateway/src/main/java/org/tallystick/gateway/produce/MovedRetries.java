@@ -293,8 +293,7 @@ public final class MovedRetries {
     /** Whether the client has done what one that deals anew never does, such as to number on from a request without its answer. */
     private boolean keepsItsNumbers;
 
-    /** Whether the client is known to choose a record's partition only once. */
-    private volatile boolean keepsItsKeys;
+    private volatile UnnamedLibrary library = UnnamedLibrary.UNKNOWN;
 
     /** @param idle a batch that is sent again is recognised for this long */
     MovedRetries(
@@ -318,9 +317,8 @@ public final class MovedRetries {
         return partitionOrder;
     }
 
-    /** Python's two libraries begin it with their names, unless the app sets one. */
-    void onClientId(String clientId) {
-        keepsItsKeys = clientId.startsWith("aiokafka-") || clientId.startsWith("kafka-python-");
+    void onRequestOf(UnnamedLibrary shown) {
+        library = shown;
     }
 
     Request begin(int timeoutMillis) {
@@ -356,8 +354,10 @@ public final class MovedRetries {
         return request.keyed == null ? DONE : store.whenInheritedIfAny();
     }
 
+    /** P4: a topic of one partition may grow before the retry. */
     private boolean canMove(Request request) {
-        return !keepsItsNumbers && request.deal.canMove();
+        return !keepsItsNumbers
+                && (library == UnnamedLibrary.KAFKAJS ? !request.deal.topics().isEmpty() : request.deal.canMove());
     }
 
     private CompletableFuture<Void> admit(Request request) {
@@ -384,7 +384,8 @@ public final class MovedRetries {
         if (request.keyed != null && !keepsItsNumbers && hasMovedKeys(request, request.keyed)) {
             return CompletableFuture.failedFuture(mayBeElsewhere());
         }
-        boolean mayBeLate = canMove(request) && lateRequests.mayBeLate(request.arrival(), partitionOrder.listings());
+        boolean mayBeLate =
+                canMove(request) && lateRequests.mayBeLate(request.arrival(), partitionOrder.listings(), library);
         // P4: its retry may have come and gone on another connection. If that has left a mark, the mark decides.
         if (mayBeLate && store.mark(request.key) == null) {
             return CompletableFuture.failedFuture(new AskedOnce());
@@ -481,7 +482,7 @@ public final class MovedRetries {
                 store.abandonNumbers(partition, batch);
             }
         });
-        if (request.keyed == null || keepsItsNumbers || keepsItsKeys) {
+        if (request.keyed == null || keepsItsNumbers || library == UnnamedLibrary.PYTHON) {
             return DONE;
         }
         request.sharesPlacing = movedKeys.onSent(request.keyed);

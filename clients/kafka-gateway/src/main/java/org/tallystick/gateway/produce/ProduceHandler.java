@@ -173,7 +173,7 @@ public final class ProduceHandler {
             if (Math.abs(request.acks()) > 1) {
                 return CompletableFuture.failedFuture(new InvalidRequiredAcksException("acks is 0, 1 or all."));
             }
-            movedRetries.onClientId(clientId);
+            movedRetries.onRequestOf(UnnamedLibrary.of(request, clientId));
             var call = new Call(
                     software,
                     clientId,

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,9 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.roster.GroupTree;
 
 /**
  * The topics that one app's clients have named. The client library keeps a topic as it first found it, while the members may grow it,
@@ -39,12 +42,19 @@ public final class KnownTopics {
     /** Those that are not deleted, for an outage in which no member can be asked. */
     private record AllTopics(@Nullable ChainHead head, Map<String, Topic> byName) {}
 
+    /** @param awaited completes early if the answer is slow */
+    private record HostsQuestion(CompletableFuture<Void> answered, CompletableFuture<Void> awaited) {}
+
     private final TallyClient client;
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
 
     /** A topic is first found on one member's word, which may be from before a growth. */
     private final Map<String, CompletableFuture<Boolean>> firstConfirmations = new ConcurrentHashMap<>();
 
+    /** The last question to each topic's own groups. A topic has one from when a client is given its count until a quorum answers a look. */
+    private final Map<String, HostsQuestion> hostsQuestions = new ConcurrentHashMap<>();
+
+    private final AtomicLong growthsShownByHosts = new AtomicLong();
     private volatile Sight sight = new Sight(0, OptionalLong.empty());
     private volatile AllTopics lastSeen = new AllTopics(null, Map.of());
     private final Set<Runnable> watchers = ConcurrentHashMap.newKeySet();
@@ -128,8 +138,9 @@ public final class KnownTopics {
     /** Completes if that sight turns out to lack a growth, and is cancelled if a quorum bears it out. Cancel it to stop waiting. */
     public CompletableFuture<Void> whenOutdated(Sight earlier) {
         var grown = new CompletableFuture<Void>();
+        long shownByHosts = growthsShownByHosts.get();
         Runnable watcher = () -> {
-            if (sight.grownAtHeight > earlier.grownAtHeight) {
+            if (sight.grownAtHeight > earlier.grownAtHeight || growthsShownByHosts.get() > shownByHosts) {
                 grown.complete(null);
             } else if (!sight.confirmedAtNanos.equals(earlier.confirmedAtNanos)) {
                 grown.cancel(false);
@@ -166,6 +177,41 @@ public final class KnownTopics {
     /** Call it every few seconds, so that an outage finds no old copy even where no client has asked for long. */
     public void keepUp() {
         var _ = look();
+        hostsQuestions.keySet().forEach(this::askHostsOf);
+    }
+
+    /**
+     * For when no quorum answers a look. P2: the topic's other groups may still take records, and know of a growth that this gateway has
+     * missed. It waits for them only briefly, and in their outage only once.
+     */
+    public CompletableFuture<Topic> asItsHostsShow(Topic known) {
+        return known.groups().equals(List.of(GroupTree.ROOT))
+                ? CompletableFuture.completedFuture(known)
+                : askHostsOf(known.name()).awaited.thenApply(_ -> atLeastAsKnown(known));
+    }
+
+    private HostsQuestion askHostsOf(String name) {
+        var next = new HostsQuestion(new CompletableFuture<>(), new CompletableFuture<>());
+        HostsQuestion open = hostsQuestions.merge(name, next, (last, _) -> last.answered.isDone() ? next : last);
+        if (open.equals(next)) {
+            next.awaited.completeOnTimeout(null, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = Futures.attempt(() -> client.layoutAtItsHosts(name))
+                    .thenAccept(this::learnFromHosts)
+                    .whenComplete((_, _) -> {
+                        next.answered.complete(null);
+                        next.awaited.complete(null);
+                    });
+        }
+        return open;
+    }
+
+    private void learnFromHosts(TopicLayout shown) {
+        Topic known = byName.get(shown.name());
+        if (known != null && shown.partitionCount() > known.partitionCount() && shown.startsWith(known)) {
+            learn(known.withPlacements(shown.placements()));
+            growthsShownByHosts.incrementAndGet();
+            watchers.forEach(Runnable::run);
+        }
     }
 
     /** Completes with whether a quorum has answered a look that began after this call. It never fails. */
@@ -199,6 +245,7 @@ public final class KnownTopics {
             }
             if (isConfirmed) {
                 isInOutage = false;
+                hostsQuestions.values().removeIf(question -> question.answered.isDone());
             }
             awaited.complete(isConfirmed);
             watchers.forEach(Runnable::run);

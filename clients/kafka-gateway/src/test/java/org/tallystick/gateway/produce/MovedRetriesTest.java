@@ -70,6 +70,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     private long nowMillis = 1;
     private long delayMillis;
     private boolean isClaimValid = true;
+    private boolean isKnownToBeKafkajs;
     private MovedRetries connection = connect();
     private List<Integer> listed = IN_ORDER;
     private int turn;
@@ -504,13 +505,30 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThatLateTriesAreNotLogged(List.of(deal(List.of("a")), deal(List.of("a"))));
     }
 
-    /** The gateway sees what it sees of aiokafka, when that repeats a record on a new connection and is refused once. */
     @Test
-    @KnownBug("NEW-KAFKA-92")
     void norAreTwoThatWentToTheSamePartition() {
+        isKnownToBeKafkajs = true;
         var layout = deal(List.of("a"));
 
         assertThatLateTriesAreNotLogged(List.of(layout, layout));
+    }
+
+    /** Another send has asked for the partitions in between. The gateway sees what it sees of a live client that repeats a record. */
+    @Test
+    @KnownBug("NEW-KAFKA-92")
+    void norAreTwoWithALateQuestionForThePartitionsBetweenThem() {
+        isKnownToBeKafkajs = true;
+        delayMillis = IDLE.toMillis();
+        var layout = deal(List.of("a"));
+        send(List.of("a"));
+        send(List.of("b"));
+
+        connection = connect();
+        attempt(layout);
+        askForPartitions();
+        attempt(layout);
+
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
     }
 
     private void assertThatLateTriesAreNotLogged(List<Map<Integer, List<String>>> tries) {
@@ -664,7 +682,9 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     private MovedRetries connect() {
-        return new MovedRetries(this, lateRequests, movedKeys, Runnable::run, IDLE, () -> nowMillis);
+        var opened = new MovedRetries(this, lateRequests, movedKeys, Runnable::run, IDLE, () -> nowMillis);
+        opened.onRequestOf(isKnownToBeKafkajs ? UnnamedLibrary.KAFKAJS : UnnamedLibrary.UNKNOWN);
+        return opened;
     }
 
     private Map<Integer, List<String>> deal(List<String> values) {

@@ -92,6 +92,13 @@ class KafkajsThroughFaultsTest {
     }
 
     @Test
+    void withoutItRecordsWithoutAKeyAreNotDoubledWhenATopicOfOnePartitionGrows() {
+        assertThat(play("growth.js", "plain"))
+                .anyMatch(line -> line.startsWith("no key, 1 a send" + FLAWLESS))
+                .anyMatch(line -> line.startsWith("no key, 2 a send" + EXACTLY_ONCE));
+    }
+
+    @Test
     void aCommitOfAGroupsMemberThatArrivesLateUndoesNoLaterOne() {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.acceptance.client.NarrowLink;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
@@ -150,6 +151,40 @@ class OneGroupDownTest {
                         .hasSize(10)
                         .isSorted();
             }
+        }
+    }
+
+    /** It would go on logging keys in their old partitions for as long as the cut lasts. */
+    @Test
+    void aGatewayThatIsCutOffFromGroupZeroLearnsOfAGrowthFromTheTopicsOwnGroup(@TempDir Path path) throws Exception {
+        ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
+        try (var exchange = new LocalExchange(folder, NodeInThisJvm::new);
+                var lineToGroupZero = new NarrowLink(1 << 30)) {
+            exchange.startAll();
+            ClientProfile app = folder.issue(0, "desk");
+            try (var client = TallyClient.connect(app, ClientOptions.DEFAULT);
+                    var gateway = new Gateway(GatewayOptions.onLoopback(0, lineToGroupZero.behind(app)))) {
+                client.createTopic(new CreateTopic(TOPIC, 2, Retention.DEFAULT, false, 2, Access.OPEN))
+                        .join();
+                assertThat(countForANewProducerAt(gateway)).isEqualTo(2);
+                lineToGroupZero.cut();
+
+                client.growTopic(TOPIC, 4).join();
+                try (var running = producerAt(gateway, false)) {
+                    assertThat(running.partitionsFor(TOPIC)).hasSize(4);
+
+                    client.growTopic(TOPIC, 6).join();
+                    while (running.partitionsFor(TOPIC).size() < 6) {
+                        Thread.sleep(100);
+                    }
+                }
+            }
+        }
+    }
+
+    private static int countForANewProducerAt(Gateway gateway) {
+        try (var producer = producerAt(gateway, false)) {
+            return producer.partitionsFor(TOPIC).size();
         }
     }
 

@@ -144,7 +144,7 @@ public final class GrowthWatch {
     }
 
     /** Calls back once members of any of the topic's groups have shown what it has grown by. It outlasts any outage. */
-    void catchUp(TopicLayout topic, Runnable then, Consumer<ClientException> failed) {
+    public void catchUp(TopicLayout topic, Runnable then, Consumer<ClientException> failed) {
         String name = topic.name();
         var queries = new ArrayList<MemberInUseQuery>();
 
