@@ -48,7 +48,7 @@ Twelve stateless Streams jobs kept running in each of three runs: with the stand
 ## Leads, and what was not tried
 
 - With seeds 1 and 3, librdkafka's consumers reported `UNKNOWN_TOPIC_OR_PART` twice for a topic that exists, and went on. The gateways never gave that error in 11,866 answers for metadata through four freezes, so it may be the client's own cache, which these runs made short-lived.
-- With seed 4, an idempotent librdkafka 2.3 producer stopped for good with "Unable to reconstruct MessageSet", about 17 s after a takeover. The cause is not known, and may be in that client.
+- With seed 4, an idempotent librdkafka 2.3 producer stopped for good with "Unable to reconstruct MessageSet", about 17 s after a takeover. That was later traced to [a bug of that client](bugs/bug-gw-203.md#seed-201006).
 - In two Streams runs a gateway answered `LEADER_NOT_AVAILABLE` before any fault. Probably the standby's first look took over 1.5 s on the loaded machine. kcat would exit there, as in CONN-402.
 - By reading, a claim that cannot be written, as with full registers, now stops producers without idempotence too.
 - By reading, `isHeldUp` is false while a seek waits through an outage for a partition that the client has not heard of.

@@ -699,3 +699,5 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-205](bug-ops-205.md) | OPS-205: the node advised a heap that it refused |
 | [bug-ops-208](bug-ops-208.md) | OPS-208: the doctor found no problem where there was one |
 | [bug-kb-2](bug-kb-2.md) | KB-2: a recovery after changes of keys lost what the stores held |
+| [bug-new-progress-101](bug-new-progress-101.md) | NEW-PROGRESS-101: a height that a liar had hidden stayed hidden after it stopped lying |
+| [bug-new-sim-30](bug-new-sim-30.md) | NEW-SIM-30: the simulator's own questions used up a run's events |

@@ -208,7 +208,7 @@ public final class Replica {
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
         heartbeats = new Heartbeats(
-                env, core, heights, peers, strain, lanes, disk, () -> !hasTheDecisions(partitions.governanceHeight()));
+                env, core, heights, peers, strain, lanes, disk, () -> !hasTheDecisions(partitions.governanceHeight()), this::isStalled);
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         peerGauges = new PeerGauges(env, heights, peers);
@@ -550,6 +550,10 @@ public final class Replica {
         boolean isIdle = requestTimers.isIdle() && !core.hasUntimedRounds();
         long dueAt = Math.min(nextHeartbeatAt, peers.nextUpdateAt(tickedAt));
         return isIdle ? dueAt : Math.min(dueAt, tickedAt + Timings.TICK_MICROS);
+    }
+
+    private boolean isStalled() {
+        return requests.longestWaitMicros() > Timings.LONGEST_DELAY_MICROS;
     }
 
     private void tick() {

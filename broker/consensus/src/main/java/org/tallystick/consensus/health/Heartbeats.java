@@ -19,7 +19,10 @@ public final class Heartbeats {
     /** A survey that lists no more heights and bases than this is soon across, so it is sent as often as it is asked for. */
     private static final int SMALL_SURVEY_ENTRIES = 8192;
 
-    /** A member that has stated an unknown recovery or height is asked again so often, or one lie would outlast its liar. */
+    /**
+     * A member that has stated an unknown recovery or height is asked again so often, or one lie would outlast its liar. While a
+     * partition stands still all are, since one may have kept a height to itself.
+     */
     private static final int HEARTBEATS_PER_RESURVEY = 64;
 
     private final Environment env;
@@ -30,6 +33,7 @@ public final class Heartbeats {
     private final DiskState disk;
     private final LaneQueues lanes;
     private final BooleanSupplier lacksDecisions;
+    private final BooleanSupplier isStalled;
 
     private long number;
     private long sentAt = Clock.NEVER;
@@ -46,7 +50,8 @@ public final class Heartbeats {
             Strain strain,
             LaneQueues lanes,
             DiskState disk,
-            BooleanSupplier lacksDecisions) {
+            BooleanSupplier lacksDecisions,
+            BooleanSupplier isStalled) {
         this.env = env;
         this.core = core;
         this.certified = certified;
@@ -55,6 +60,7 @@ public final class Heartbeats {
         this.disk = disk;
         this.lanes = lanes;
         this.lacksDecisions = lacksDecisions;
+        this.isStalled = isStalled;
     }
 
     public void announce(Partition partition) {
@@ -106,10 +112,11 @@ public final class Heartbeats {
         // A slice is queued twice, as a relay and in a proposal.
         long queueMicros = 2 * lanes.sharedMicros();
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
+        boolean asksAll = number % HEARTBEATS_PER_RESURVEY == 0 && isStalled.getAsBoolean();
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
             List<Height> heights = survey == null ? changed : certified.all();
-            boolean wantsSurvey = !peer.isSurveyed
+            boolean wantsSurvey = asksAll || !peer.isSurveyed
                     || !peers.isAlive(peer.member)
                     || (number % HEARTBEATS_PER_RESURVEY == 0
                             && (core.awaitsRecoveryOf(peer.member)

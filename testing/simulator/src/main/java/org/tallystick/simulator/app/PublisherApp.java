@@ -29,6 +29,9 @@ import org.tallystick.simulator.world.SimulatedMembers;
 
 /** Publishes messages, and after a restart either sends the unacknowledged ones again or forgets them. */
 public final class PublisherApp implements SimulatedApp {
+    /** Its questions have no deadline, so without a bound a long outage would use up the run's events. */
+    private static final int MAX_OPEN_QUESTIONS = 16;
+
     private final GroupContext context;
     private final AppAudit audit;
     private final SimulatedMembers.App identity;
@@ -40,6 +43,7 @@ public final class PublisherApp implements SimulatedApp {
     private @Nullable RegisterApp reader;
     private @Nullable PublisherEngine engine;
 
+    private int openQuestions;
     private boolean hasForgotten;
     private boolean hasMetALoss;
     private long latestDateMillis;
@@ -110,6 +114,10 @@ public final class PublisherApp implements SimulatedApp {
 
     /** Asks for the next sequence number in a partition. */
     public void askForSequence(Topic topic, int partitionIndex, LongConsumer answer) {
+        if (openQuestions == MAX_OPEN_QUESTIONS) {
+            return;
+        }
+        openQuestions++;
         long acknowledged = byPartition.getOrDefault(topic.partitionId(partitionIndex), List.of()).stream()
                 .filter(Publication::isAcknowledged)
                 .mapToLong(publication -> publication.receipt().sequence() + 1)
@@ -120,6 +128,7 @@ public final class PublisherApp implements SimulatedApp {
             process.whenDone(
                     publisher.nextSequence(new TopicPartition(topic.name(), partitionIndex)),
                     next -> {
+                        openQuestions--;
                         audit.onNextSequence(publisher.id(), topic.partitionId(partitionIndex), next);
                         Invariant.NO_QUORUM_DENIES_AN_ACKNOWLEDGEMENT.require(
                                 next >= acknowledged,
@@ -213,6 +222,7 @@ public final class PublisherApp implements SimulatedApp {
         process = new AppProcess(context, identity, options);
         isBehindAnEarlierRun = process.dateMillis() <= latestDateMillis;
         engine = null;
+        openQuestions = 0;
         List<Publication> unacknowledged = List.copyOf(waiting);
         waiting.clear();
         if (keepsAnOutbox) {
