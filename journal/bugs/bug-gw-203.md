@@ -34,4 +34,19 @@ In one run of seven members on e5fc271fd, group 0 halted 9 s after a growth. lib
 
 This bug is the likely cause, by reading. A gateway that nobody had asked since the growth could not refresh its copy in the outage, and gave the old count. librdkafka then fails the records of the partitions that seem to be gone. After a failure it raises its epoch, and after a recovery [each new epoch's batches fail](bug-new-kafka-70.md) in another group's partitions.
 
-That is not proven. The same three steps on e5fc271fd failed no Kafka record in one further run. The whole seed on the fixed code failed none for an unknown partition, but there the growth came after the recovery. It failed 20 with the unknown outcome of NEW-KAFKA-70.
+At first that was not proven. The same three steps on e5fc271fd failed no Kafka record in one further run. The whole seed on the fixed code failed none for an unknown partition, but there the growth came after the recovery. It failed 20 with the unknown outcome of NEW-KAFKA-70.
+
+A smaller case then brought the same failures about at will. It has four members and two gateways. Two idempotent producers of librdkafka 2.6.1 start at the standby, which so learns of a topic with 2 partitions and sends them to the holder.
+The topic grows to 6, and 9 s later all nodes freeze for 50 s. The producers' requests to the holder time out, so they ask the standby again.
+
+| Code | The standby's count in the outage | Failed as being for an unknown partition | Failed otherwise, or never settled |
+|---|---|---|---|
+| e5fc271fd, in two runs | 2 | 99 and 212 | 887 and 1,697 |
+| e5fc271fd, with the standby asked about the topic after the growth | 6 | 0 | 0 |
+| e5fc271fd, with producers of 2.14 that start at the holder | 2 | 0 | 0 |
+| 44449001f | 6 | 0 | 0 |
+
+Each run sent about 3,400 records. The failures were in the new partitions, as in the seed, and those took few records or none after the outage. So the seed is explained, though its own timing was never repeated.
+The earlier tries probably missed because no producer asked a gateway that had been left out since the growth.
+
+Four runs with librdkafka 2.3.0, on old and new code alike, ended in that client's fatal "Unable to reconstruct MessageSet". That is [its own bug](https://github.com/confluentinc/librdkafka/issues/4736), which 2.5 has mended.

@@ -15,5 +15,6 @@ The output does not say which of the two it was. The first guess, that no gatewa
 **Fix.** `RequestRouter` answers that question in every state. It hangs up on a client that is turned away twice without having asked, as aiokafka is, and then in place of the second answer.
 
 **Tests.** `SearchForTheCoordinatorTest` has a case for each way, and both failed without the fix. `LibrariesThroughFaultsTest` is unchanged.
+One case of `TopicsAsToldTest` demanded the end of the connection after the first refusal, which is this bug. It now demands that after the second.
 
 **What it leaves.** A gateway that dies while it holds that question still stops the consumer. The cause is that of [GW-402](bug-gw-402.md), kafkajs's single broker, and the known issues list it there.

@@ -208,7 +208,15 @@ public final class Replica {
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
         heartbeats = new Heartbeats(
-                env, core, heights, peers, strain, lanes, disk, () -> !hasTheDecisions(partitions.governanceHeight()), this::isStalled);
+                env,
+                core,
+                heights,
+                peers,
+                strain,
+                lanes,
+                disk,
+                () -> !hasTheDecisions(partitions.governanceHeight()),
+                this::isStalled);
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         peerGauges = new PeerGauges(env, heights, peers);

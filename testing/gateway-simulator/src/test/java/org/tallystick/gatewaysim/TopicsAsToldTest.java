@@ -123,8 +123,14 @@ class TopicsAsToldTest extends GatewayStory {
         HeartbeatResponseData answer =
                 await(link.ask(new HeartbeatRequestData().setGroupId("billing"), 1, 60 * World.SECOND));
         pass(Duration.ofSeconds(1));
-
         assertThat(answer.errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+        assertThat(link.isClosed())
+                .as("kafkajs now asks on it for the coordinator")
+                .isFalse();
+
+        var _ = link.ask(new HeartbeatRequestData().setGroupId("billing"), 1, 60 * World.SECOND);
+        pass(Duration.ofSeconds(1));
+
         assertThat(link.isClosed()).isTrue();
     }
 

@@ -3,12 +3,14 @@ package org.tallystick.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.tallystick.ledger.roster.Member;
-import org.tallystick.ledger.roster.SeatChange;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
- import org.tallystick.faults.lies.Behaviour; import org.tallystick.ledger.proof.Phase; import org.tallystick.simulator.machine.SimulatedMachine; 
+import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.simulator.machine.SimulatedMachine;
 
 /** P8: a lie about heights ends with the lying. Heartbeats list only what has changed, so the others must ask again. */
 class HiddenCertificateTest extends SevenMemberStory {
@@ -19,10 +21,18 @@ class HiddenCertificateTest extends SevenMemberStory {
         @Override
         public List<PeerMessage> say(int peer, PeerMessage message) {
             if (isLying && message instanceof Heartbeat real) {
-                return List.of(new Heartbeat(real.boot(), real.number(), real.fitToLead(), real.wantsSurvey(), real.survey(), real.opinion(), List.of()));
+                return List.of(new Heartbeat(
+                        real.boot(),
+                        real.number(),
+                        real.fitToLead(),
+                        real.wantsSurvey(),
+                        real.survey(),
+                        real.opinion(),
+                        List.of()));
             }
-            boolean wouldTell = VoteFilter.carries(message, Phase.ATTEST) || member(INSURER).height(0) > heightBefore;
- return isLying && wouldTell ? List.of() : List.of(message);
+            boolean wouldTell =
+                    VoteFilter.carries(message, Phase.ATTEST) || member(INSURER).height(0) > heightBefore;
+            return isLying && wouldTell ? List.of() : List.of(message);
         }
     };
 
@@ -35,7 +45,9 @@ class HiddenCertificateTest extends SevenMemberStory {
         member(INSURER).setBehaviour(hidesItsHeights);
         List<SimulatedMachine> others = exchange.machines().subList(0, INSURER);
         Runnable mend = loseVotes(Phase.ATTEST, others);
-        var holder = new Member("customs", exchange.context().keyring().newAuthority(exchange.context().dice()));
+        var holder = new Member(
+                "customs",
+                exchange.context().keyring().newAuthority(exchange.context().dice()));
         new RandomRosterChanges(exchange, true).enact(new SeatChange(1, CUSTOMS, holder, true, List.of()), _ -> {});
         exchange.runUntil(() -> member(INSURER).height(0) > heightBefore);
         // After a restart they no longer repeat their votes, to which the holder would answer.
@@ -48,6 +60,7 @@ class HiddenCertificateTest extends SevenMemberStory {
         mend.run();
         isLying = false;
 
-        assertThat(exchange.reaches(() -> member(EAST_BANK).height(0) > heightBefore, 60 * SECOND)).isTrue();
+        assertThat(exchange.reaches(() -> member(EAST_BANK).height(0) > heightBefore, 60 * SECOND))
+                .isTrue();
     }
 }

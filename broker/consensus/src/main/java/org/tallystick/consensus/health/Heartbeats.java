@@ -116,7 +116,8 @@ public final class Heartbeats {
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
             List<Height> heights = survey == null ? changed : certified.all();
-            boolean wantsSurvey = asksAll || !peer.isSurveyed
+            boolean wantsSurvey = asksAll
+                    || !peer.isSurveyed
                     || !peers.isAlive(peer.member)
                     || (number % HEARTBEATS_PER_RESURVEY == 0
                             && (core.awaitsRecoveryOf(peer.member)
