@@ -125,6 +125,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-stress-205](bug-stress-205.md) | STRESS-205: one `tally subscribe --group` saved fast enough to fill its member's registers |
 | [bug-lib-507](bug-lib-507.md) | LIB-507: a new gateway took a quiet group for new, and it skipped an added partition |
 | [bug-kc-1](bug-kc-1.md) | KC-1: a group that has moved from Kafka can skip its unread records |
+| [bug-conn-1002](bug-conn-1002.md) | CONN-1002: a group skips new records in silence after a recovery has lost its positions |
+| [bug-ops-1002](bug-ops-1002.md) | OPS-1002: a recovery that loses a group's position, and keeps its backlog, makes the group skip that backlog in silence |
+| [bug-conn-1003](bug-conn-1003.md) | CONN-1003: after a recovery that lost nothing, a confirmed first commit is undone and called diverged |
+| [bug-lib-1090](bug-lib-1090.md) | LIB-1090: a lying home could hide a growth by outlasting a request |
 | [bug-gw-902](bug-gw-902.md) | GW-902: a new group that assigns itself partitions reads old records of an added one |
 | [bug-gw-802](bug-gw-802.md) | GW-802: a monitor that only asked for offsets wrote to the registers in every round |
 | [bug-gw-805](bug-gw-805.md) | GW-805: a running Kafka group skips records when its gateway restarts |

@@ -290,9 +290,14 @@ public final class GroupPositions {
                 .mapToLong(table -> switch (reason) {
                     case EXPIRED -> table.lostAtMillis();
                     case REVOKED_KEY -> table.formerWriters().untilMillis();
-                    case NOT_IN_THE_LOG -> 0;
+                    case NOT_IN_THE_LOG, RECOVERY -> 0;
                 })
                 .anyMatch(foundMillis -> isRecent(foundMillis, nowMillis));
+    }
+
+    /** Whether a recovery may lately have lost positions that the client's app had saved or committed. */
+    public static CompletableFuture<Boolean> mayBeLostInARecovery(TallyClient client) {
+        return client.recoveredRegisters.mayHaveLostWrites();
     }
 
     /** Unlike a loss in the gateway's table, that is certainly this group's. */

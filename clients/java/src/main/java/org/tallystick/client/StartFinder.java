@@ -60,8 +60,30 @@ final class StartFinder {
             unbegun.addAll(warning.partitions());
             return report(positions, partitions, otherwise)
                     .thenCompose(told -> locate(unbegun, otherwise))
-                    .thenApply(located -> new Starts(located, unfounded));
+                    .thenCompose(located ->
+                            heedRecoveries(fresh, otherwise).thenApply(heeded -> new Starts(located, unfounded)));
         });
+    }
+
+    /** Every new reader looks like one whose positions a recovery has lost, so this holds up only those that would pass messages. */
+    private CompletableFuture<Void> heedRecoveries(List<TopicPartition> fresh, Start otherwise) {
+        if (fresh.isEmpty() || !isAtTheEnd(otherwise)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Set<TopicPartition> withMessages = ConcurrentHashMap.newKeySet();
+        return GroupPositions.mayBeLostInARecovery(client)
+                .thenCompose(mayBeLost -> forAll(
+                        mayBeLost ? fresh : List.of(),
+                        partition -> client.spanOfOffsets(partition).thenAccept(span -> {
+                            if (span.possiblyStale() || span.holds(span.start().nextOffset())) {
+                                withMessages.add(partition);
+                            }
+                        })))
+                .thenRun(() -> requireNoSkip(
+                        new PositionWarning(
+                                Reason.RECOVERY,
+                                fresh.stream().filter(withMessages::contains).toList()),
+                        otherwise));
     }
 
     private static void requireNoSkip(PositionWarning warning, Start otherwise) {

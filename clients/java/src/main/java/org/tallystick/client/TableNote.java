@@ -20,7 +20,7 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         /** How things stood when the group first asked for its offsets in the topic. */
         FIRST_START('s', MAX_OF_A_KIND),
 
-        /** Where a group that is running has begun at the end. There is one for each partition in which it has yet to commit. */
+        /** Where a group that is running has begun. If that was at the end, there is one for each partition in which it has yet to commit. */
         RUN('r', 4 * MAX_OF_A_KIND),
 
         /** The group comes from another Kafka cluster. */
@@ -68,6 +68,11 @@ public record TableNote(Kind kind, String group, String topic, String part) {
     /** Its number is one more than the offset at which the group has begun. */
     public static TableNote ofRunFrom(String group, TopicPartition partition) {
         return new TableNote(Kind.RUN, group, partition.topic(), "#" + partition.partition());
+    }
+
+    /** The group's present run has begun at a record of the topic, and not at its end. */
+    public static TableNote ofRunFromARecord(String group, String topic) {
+        return new TableNote(Kind.RUN, group, topic, "#");
     }
 
     public static TableNote ofMovedGroup(String group) {

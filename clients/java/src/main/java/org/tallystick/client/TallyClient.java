@@ -64,6 +64,7 @@ public final class TallyClient implements AutoCloseable {
 
     final FirstLevelRegisters firstLevelRegisters = new FirstLevelRegisters(this, false);
     final FirstLevelPositions firstLevelPositions = new FirstLevelPositions(this, firstLevelRegisters);
+    final RecoveredRegisters recoveredRegisters = new RecoveredRegisters(this);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;

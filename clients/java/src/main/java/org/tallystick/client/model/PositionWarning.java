@@ -13,7 +13,9 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
         /** A key that has since been revoked saved their positions last, or could have changed or cleared them afterwards. */
         REVOKED_KEY,
         /** The offsets that Kafka's clients have committed there lie beyond the end of the log, or among messages that a recovery has lost. */
-        NOT_IN_THE_LOG
+        NOT_IN_THE_LOG,
+        /** They have no position, and a recent recovery of the registers' nodes may have lost one. */
+        RECOVERY
     }
 
     public PositionWarning {
@@ -35,6 +37,9 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
                 "The position in " + names + ", or the lack of one, was last saved under a key that has since been"
                         + " revoked. If that key was stolen, the thief may have cleared it, or moved it past unread messages."
                         + " Compare it with what the app has processed.";
+            case RECOVERY ->
+                "No position is saved in " + names + ". Unless the group is new there, a recovery has lost its"
+                        + " position. A start at the end skips what has been published since.";
             case NOT_IN_THE_LOG ->
                 "The offset that was committed in " + names
                         + " lies beyond the end of the log, or a recovery has lost messages before it."

@@ -42,10 +42,11 @@ import org.tallystick.ledger.roster.Names;
 final class DoubtedOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedOffsets.class);
     private static final String NOTE = "Not committed. The group may have lost its offset, so this is the start.";
-    private static final String LOST_NOTE =
-            "Not committed. A recovery has lost the records from here to the committed offset.";
+    static final String LOST_NOTE = "Not committed. A recovery has lost the records from here to the committed offset.";
     private static final String MOVED_NOTE = "Not committed. MirrorMaker has copied no offset, so this is the start.";
     private static final String RUN_NOTE = "Not committed. The group's running consumers began here.";
+    private static final String RECOVERED_NOTE =
+            "Not committed. A recovery may have lost the group's offset, so this is the start.";
     private static final String ADDED_NOTE =
             "Not committed. The partition was added to the topic, so this is the start.";
 
@@ -95,6 +96,8 @@ final class DoubtedOffsets {
                 .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
                 .thenCompose(_ -> Futures.forEach(
                         partitions.stream().filter(hasJustBegun.negate()).toList(), this::goOnIfRunning))
+                .thenCompose(_ -> startIfRecovered(
+                        partitions.stream().filter(hasJustBegun.negate()).toList()))
                 .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of(), List.copyOf(premises)));
     }
 
@@ -111,7 +114,7 @@ final class DoubtedOffsets {
 
     /** See {@link MirrorMakerIds}. */
     private CompletableFuture<Void> startIfCopied(TopicPartition asked) {
-        if (saved.byPartition().containsKey(asked) || starts.containsKey(asked)) {
+        if (hasOffset(asked)) {
             return CompletableFuture.completedFuture(null);
         }
         return unlessUnreadable(isCopy.apply(asked.topic())
@@ -120,9 +123,36 @@ final class DoubtedOffsets {
                         : CompletableFuture.completedFuture(null)));
     }
 
+    private CompletableFuture<?> startIfRecovered(List<TopicPartition> partitions) {
+        List<TopicPartition> unbegun = partitions.stream()
+                .filter(asked -> !hasOffset(asked)
+                        && Names.isValid(ReceiptTopics.partitionBehind(asked).topic()))
+                .toList();
+        if (unbegun.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return GroupPositions.mayBeLostInARecovery(app.client()).thenCompose(mayBeLost -> {
+            if (mayBeLost && caller.hasJoined()) {
+                LOG.warn(
+                        "The group {} of {} is given the start. {}",
+                        group,
+                        app.name(),
+                        new PositionWarning(PositionWarning.Reason.RECOVERY, unbegun));
+            }
+            return Futures.forEach(
+                    mayBeLost ? unbegun : List.of(),
+                    asked -> unlessUnreadable(startUnlessDown(asked)
+                            .thenAccept(start -> starts.put(asked, new Bookmark(start, null, RECOVERED_NOTE)))));
+        });
+    }
+
+    private boolean hasOffset(TopicPartition asked) {
+        return saved.byPartition().containsKey(asked) || starts.containsKey(asked);
+    }
+
     /** See {@link FirstReads}. */
     private CompletableFuture<Void> goOnIfRunning(TopicPartition asked) {
-        if (saved.byPartition().containsKey(asked) || starts.containsKey(asked)) {
+        if (hasOffset(asked)) {
             return CompletableFuture.completedFuture(null);
         }
         long begunAt = positions.numberOf(TableNote.ofRunFrom(group, asked)) - 1;

@@ -18,7 +18,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
-import org.tallystick.gateway.groups.StartWatch.EndStart;
+import org.tallystick.gateway.groups.StartWatch.Beginning;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Topic;
@@ -95,7 +95,7 @@ public final class FirstReads {
                         .filter(asked -> asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP)
                         .map(asked -> new TopicPartition(topic.name(), asked.partitionIndex())))
                 .collect(Collectors.toSet());
-        var starts = new ArrayList<EndStart>();
+        var starts = new ArrayList<Beginning>();
         var mistaken = new HashSet<String>();
         long nowMillis = GroupCoordinator.now();
         answer.topics()
@@ -114,7 +114,7 @@ public final class FirstReads {
 
     /** Completes once what this fetch shows is stored, or that has failed and is left to a later try. */
     public CompletableFuture<Void> onFetch(ClientName client, long connection, FetchRequestData fetch) {
-        var starts = new ArrayList<EndStart>();
+        var starts = new ArrayList<Beginning>();
         var firstStarts = new HashMap<TableNote, Integer>();
         if (watch.watches(client) || unstored.hasAnyOf(client)) {
             for (var topic : fetch.topics()) {
@@ -128,7 +128,7 @@ public final class FirstReads {
         return note(starts, firstStarts);
     }
 
-    private CompletableFuture<Void> note(List<EndStart> starts, Map<TableNote, Integer> firstStarts) {
+    private CompletableFuture<Void> note(List<Beginning> starts, Map<TableNote, Integer> firstStarts) {
         if (starts.isEmpty() && firstStarts.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -147,10 +147,14 @@ public final class FirstReads {
                         thread);
     }
 
-    private void owe(EndStart start, Topic topic) {
+    private void owe(Beginning start, Topic topic) {
         String name = start.partition().topic();
         TopicPartition behind = ReceiptTopics.partitionBehind(start.partition());
 
+        if (!start.isAtTheEnd()) {
+            owed.put(TableNote.ofRunFromARecord(start.group(), name), 1L);
+            return;
+        }
         owed.put(TableNote.ofRunFrom(start.group(), start.partition()), start.offset() + 1);
         owed.putIfAbsent(TableNote.ofRun(start.group(), name), (long) topic.partitionCount());
         owed.putIfAbsent(

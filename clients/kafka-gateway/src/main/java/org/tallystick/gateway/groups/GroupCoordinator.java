@@ -451,13 +451,12 @@ public final class GroupCoordinator {
         return offsets.bookmarks.isEmpty()
                 ? CompletableFuture.completedFuture(answer)
                 : offsetStore
-                        .commit(request, offsets.bookmarks, commits, caller)
-                        .whenComplete((_, error) -> {
-                            if (error != null && KafkaErrors.codeOf(error) == Errors.ILLEGAL_GENERATION.code()) {
-                                thread.execute(
-                                        () -> activeGroup(request.groupId()).endGeneration(now()));
-                            }
-                        })
+                        .commit(
+                                request,
+                                offsets.bookmarks,
+                                commits,
+                                caller,
+                                () -> activeGroup(request.groupId()).endGeneration(now()))
                         .thenApply(_ -> answer);
     }
 

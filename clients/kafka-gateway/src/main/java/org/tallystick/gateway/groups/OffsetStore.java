@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -168,46 +169,71 @@ final class OffsetStore {
         tables.forEach(TableWriter::renewIfDue);
     }
 
-    /** @param bookmarks what is to be stored of those commits. An empty one clears its partition */
+    /**
+     * @param bookmarks what is to be stored of those commits. An empty one clears its partition
+     * @param onLoss runs before the commit is refused because a recovery may have lost what its consumer had read
+     */
     CompletableFuture<Void> commit(
             OffsetCommitRequestData request,
             Map<TopicPartition, Optional<Bookmark>> bookmarks,
             Map<TopicPartition, Commit> commits,
-            Caller caller) {
+            Caller caller,
+            Runnable onLoss) {
         String group = request.groupId();
         boolean isByAMember = request.generationIdOrMemberEpoch() >= 0;
         var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         CompletableFuture<GroupTable> table = tableOf(group).read();
-        var begunIn = new ConcurrentHashMap<TopicPartition, Integer>();
+        var setBacks = new ConcurrentHashMap<TopicPartition, Long>();
         CompletableFuture<?> ready = Futures.forEach(
-                commits.entrySet(),
-                commit -> recoveries
-                        .of(ReceiptTopics.partitionBehind(commit.getKey()))
-                        .thenCompose(last -> {
-                            lastRecoveries.put(commit.getKey(), last.number());
-                            return isByAMember
-                                    ? table.thenCompose(
-                                            stored -> requireNotLost(group, commit, caller, stored, last, begunIn))
-                                    : CompletableFuture.<Void>completedFuture(null);
-                        }));
+                        commits.entrySet(),
+                        commit -> recoveries
+                                .of(ReceiptTopics.partitionBehind(commit.getKey()))
+                                .thenCompose(last -> {
+                                    lastRecoveries.put(commit.getKey(), last.number());
+                                    return isByAMember
+                                            ? table.thenCompose(stored ->
+                                                    lookForALoss(group, commit, caller, stored, last, setBacks))
+                                            : CompletableFuture.<Void>completedFuture(null);
+                                }))
+                .thenCompose(_ -> setBacks.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.runAsync(onLoss, thread));
+        TableWriter.FactSource facts = (partition, stored, isSameOffset) -> {
+            int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
+            Commit commit = setBacks.isEmpty() ? commits.get(partition) : null;
+            int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
+            // A higher one is of another cluster, whose offsets have been copied.
+            boolean hasEpoch = epoch >= 0 && epoch <= last;
+            return new CommitFacts(
+                    hasEpoch
+                            ? epoch
+                            : checked.recoveryOfCommit(group, partition, stored.recovery(), isSameOffset, last),
+                    stored.firstPartitionCount(),
+                    hasEpoch);
+        };
         return change(
-                group, ready, before -> deleted.alsoClearing(bookmarks, before), (partition, stored, isSameOffset) -> {
-                    Integer earlier = begunIn.get(partition);
-                    if (earlier != null) {
-                        return new CommitFacts(earlier, stored.firstPartitionCount(), false);
+                        group,
+                        ready,
+                        before -> setBacks.isEmpty()
+                                ? deleted.alsoClearing(bookmarks, before)
+                                : firstOffsets(setBacks, before),
+                        facts)
+                .thenRun(() -> {
+                    if (!setBacks.isEmpty()) {
+                        throw Errors.ILLEGAL_GENERATION.exception(
+                                "A recovery may have lost records that the group had read.");
                     }
-                    int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
-                    Commit commit = commits.get(partition);
-                    int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
-                    // A higher one is of another cluster, whose offsets have been copied.
-                    boolean hasEpoch = epoch >= 0 && epoch <= last;
-                    return new CommitFacts(
-                            hasEpoch
-                                    ? epoch
-                                    : checked.recoveryOfCommit(group, partition, stored.recovery(), isSameOffset, last),
-                            stored.firstPartitionCount(),
-                            hasEpoch);
                 });
+    }
+
+    /** All that a refused commit stores. A group without an offset could not be sent back. */
+    private static Map<TopicPartition, Optional<Bookmark>> firstOffsets(
+            Map<TopicPartition, Long> setBacks, Bookmarks before) {
+        return setBacks.entrySet().stream()
+                .filter(kept -> !before.byPartition().containsKey(kept.getKey()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        kept -> Optional.of(new Bookmark(kept.getValue(), null, DoubtedOffsets.LOST_NOTE))));
     }
 
     /** Early releases of librdkafka know no {@link LeaderEpochs}. */
@@ -218,15 +244,15 @@ final class OffsetStore {
     /**
      * A member that has run through a loss goes on from an offset that it has in memory, past the new records below that.
      *
-     * @param begunIn if the group has no offset to be sent back to, this takes the recovery with which to store the commit. Its next is refused
+     * @param setBacks takes the offset at which it must go on, if it may have
      */
-    private CompletableFuture<Void> requireNotLost(
+    private CompletableFuture<Void> lookForALoss(
             String group,
             Map.Entry<TopicPartition, Commit> commit,
             Caller caller,
             GroupTable table,
             LastRecoveries.Last last,
-            Map<TopicPartition, Integer> begunIn) {
+            Map<TopicPartition, Long> setBacks) {
         TopicPartition partition = commit.getKey();
         long connection = caller.connection().number();
         if (last.number() == 0 || checked.readsLogOf(group, partition, connection, last.number())) {
@@ -237,22 +263,29 @@ final class OffsetStore {
                 ? recoveryAtFirstStart(group, partition, table, last)
                 : table.factsOf(group, partition).recovery();
         long offset = commit.getValue().offset();
-        long reached = stored == null
-                ? offset
-                : Math.max(
-                        stored.nextOffset(), isCheckedByItsConsumer(commit.getValue(), caller.software()) ? 0 : offset);
+        long reached = Math.max(
+                stored == null ? startOfRun(group, partition, table).orElse(offset) : stored.nextOffset(),
+                isCheckedByItsConsumer(commit.getValue(), caller.software()) ? 0 : offset);
         return recoveries
                 .keptUpTo(ReceiptTopics.partitionBehind(partition), reached, recovery, last.number())
                 .thenAccept(kept -> {
                     if (kept >= reached) {
                         checked.onChecked(group, partition, connection, last.number());
-                    } else if (stored == null) {
-                        begunIn.put(partition, recovery);
                     } else {
-                        throw Errors.ILLEGAL_GENERATION.exception(
-                                "A recovery may have lost records that the group had read.");
+                        setBacks.put(partition, kept);
                     }
                 });
+    }
+
+    /** The highest offset that a running consumer has had without the epoch of a record, if that is known. */
+    private static OptionalLong startOfRun(String group, TopicPartition partition, GroupTable table) {
+        long noted = table.numberOf(TableNote.ofRunFrom(group, partition));
+        if (noted > 0) {
+            return OptionalLong.of(noted - 1);
+        }
+        return table.numberOf(TableNote.ofRunFromARecord(group, partition.topic())) > 0
+                ? OptionalLong.of(0)
+                : OptionalLong.empty();
     }
 
     /** The last recovery may have lost the note too. */

@@ -27,7 +27,7 @@ final class StartWatch {
 
     private static final int MAX_ENTRIES = 32_768;
 
-    record EndStart(String group, TopicPartition partition, long offset) {}
+    record Beginning(String group, TopicPartition partition, long offset, boolean isAtTheEnd) {}
 
     private record Reader(String group, TopicPartition partition) {}
 
@@ -91,7 +91,7 @@ final class StartWatch {
     }
 
     /** @param end negative if the look-up has failed */
-    synchronized List<EndStart> onEndLookedUp(
+    synchronized List<Beginning> onEndLookedUp(
             ClientName client, long connection, TopicPartition partition, long end, long nowMillis) {
         Round round = roundOf(client, partition);
         if (round == null || round.isSettled) {
@@ -118,7 +118,7 @@ final class StartWatch {
         return round.isSettled && !its.hasBegunAtTheEnd ? Set.copyOf(round.generationsByGroup.keySet()) : Set.of();
     }
 
-    synchronized List<EndStart> onFetch(ClientName client, long connection, TopicPartition partition, long offset) {
+    synchronized List<Beginning> onFetch(ClientName client, long connection, TopicPartition partition, long offset) {
         Round round = roundOf(client, partition);
         Lookups its = round == null || round.isSettled ? null : round.byConnection.get(connection);
         if (round == null || its == null || its.hasBegunAtTheEnd || offset < 0) {
@@ -128,8 +128,9 @@ final class StartWatch {
             its.hasBegunAtTheEnd = true;
         } else if (offset == its.other) {
             settle(round, partition);
+            List<String> groups = List.copyOf(round.generationsByGroup.keySet());
             round.generationsByGroup.clear();
-            return List.of();
+            return groups.size() == 1 ? List.of(new Beginning(groups.getFirst(), partition, offset, false)) : List.of();
         } else {
             // It was reading already, and has only measured its lag.
             round.byConnection.remove(connection);
@@ -137,7 +138,7 @@ final class StartWatch {
         return startsIfAllHaveBegun(round, partition);
     }
 
-    private List<EndStart> startsIfAllHaveBegun(Round round, TopicPartition partition) {
+    private List<Beginning> startsIfAllHaveBegun(Round round, TopicPartition partition) {
         List<Long> ends = round.byConnection.values().stream()
                 .filter(each -> each.hasBegunAtTheEnd)
                 .map(each -> each.end)
@@ -149,7 +150,7 @@ final class StartWatch {
         }
         settle(round, partition);
         return round.generationsByGroup.keySet().stream()
-                .map(group -> new EndStart(group, partition, ends.getFirst()))
+                .map(group -> new Beginning(group, partition, ends.getFirst(), true))
                 .toList();
     }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.groups.StartWatch.EndStart;
+import org.tallystick.gateway.groups.StartWatch.Beginning;
 
 class StartWatchTest {
     private static final ClientName CLIENT = new ClientName("desk", "rdkafka");
@@ -17,7 +17,7 @@ class StartWatchTest {
         watch.onToldOfNone(group, 1, CLIENT, List.of(ORDERS), 0);
     }
 
-    private List<EndStart> beginAtTheEnd(long connection, long end) {
+    private List<Beginning> beginAtTheEnd(long connection, long end) {
         assertThat(watch.onEndLookedUp(CLIENT, connection, ORDERS, end, 0)).isEmpty();
         return watch.onFetch(CLIENT, connection, ORDERS, end);
     }
@@ -28,7 +28,7 @@ class StartWatchTest {
         watch.onEndLookedUp(CLIENT, 1, ORDERS, 7, 0);
         watch.onOtherLookedUp(CLIENT, 1, ORDERS, 0, 0);
 
-        assertThat(watch.onFetch(CLIENT, 1, ORDERS, 0)).isEmpty();
+        assertThat(watch.onFetch(CLIENT, 1, ORDERS, 0)).containsExactly(new Beginning("billing", ORDERS, 0, false));
         tell("billing");
         assertThat(beginAtTheEnd(1, 7)).as("once it has caught up").isEmpty();
     }
@@ -38,7 +38,7 @@ class StartWatchTest {
         tell("billing");
 
         assertThat(watch.isTurnOf("audit", CLIENT, List.of(ORDERS), 1)).isFalse();
-        assertThat(beginAtTheEnd(1, 7)).containsExactly(new EndStart("billing", ORDERS, 7));
+        assertThat(beginAtTheEnd(1, 7)).containsExactly(new Beginning("billing", ORDERS, 7, true));
         assertThat(watch.isTurnOf("audit", CLIENT, List.of(ORDERS), 1)).isTrue();
     }
 
@@ -48,7 +48,7 @@ class StartWatchTest {
         tell("audit");
 
         assertThat(beginAtTheEnd(1, 7)).isEmpty();
-        assertThat(beginAtTheEnd(2, 9)).map(EndStart::offset).containsExactly(7L, 7L);
+        assertThat(beginAtTheEnd(2, 9)).map(Beginning::offset).containsExactly(7L, 7L);
     }
 
     @Test

@@ -131,7 +131,10 @@ public final class Catalog implements EndedRows.Decisions {
             case DeletionRequest.TYPE -> parse(record, DeletionRequest::read, request -> decisions.open(request, app));
             case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
             case ApprovedRecovery.TYPE ->
-                parse(record, ApprovedRecovery::read, next -> recoveries.add(next, app, roster, wantsEveryObjection));
+                parse(
+                        record,
+                        ApprovedRecovery::read,
+                        next -> recoveries.add(next, app, roster, head.timeMillis(), wantsEveryObjection));
             case AssignRows.TYPE -> parse(record, AssignRows::read, command -> rowStock.apply(command, app));
             case KeyAnnouncement.TYPE -> parse(record, KeyAnnouncement::read, keys::add);
             case KeyGrant.TYPE -> parse(record, KeyGrant::read, grant -> keys.add(grant, app));
@@ -291,6 +294,11 @@ public final class Catalog implements EndedRows.Decisions {
         return partition > GOVERNANCE_PARTITION
                 && partition <= recovery() * TopicTable.IDS_PER_RECOVERY
                 && historyOf(partition).isEmpty();
+    }
+
+    /** True for a partition ID that was given out after a recovery of group 0. */
+    public static boolean followsARecovery(int partition) {
+        return partition > TopicTable.IDS_PER_RECOVERY;
     }
 
     public RecoveryLog recoveries() {

@@ -31,11 +31,13 @@ public final class RecoveryLog {
     private static final class Entry {
         final ApprovedRecovery recovery;
         final Roster whenLogged;
+        final long timeMillis;
         private final Account account;
         private @Nullable Boolean isByPresentKeys;
         private @Nullable Boolean isSigned;
 
-        Entry(ApprovedRecovery recovery, Roster whenLogged, Account account) {
+        Entry(ApprovedRecovery recovery, Roster whenLogged, long timeMillis, Account account) {
+            this.timeMillis = timeMillis;
             this.recovery = recovery;
             this.whenLogged = whenLogged;
             this.account = account;
@@ -94,6 +96,13 @@ public final class RecoveryLog {
         return listed(plan -> plan.group() == group && plan.number() == number).map(entry -> entry.recovery);
     }
 
+    /** The certified time of the first such record. */
+    public Optional<Long> loggedAtMillis(int group, int number) {
+        return listed(plan -> plan.group() == group && plan.number() == number)
+                .map(entry -> entry.timeMillis)
+                .findFirst();
+    }
+
     /** How many records it holds, signed or not. */
     public int records() {
         return entries.size();
@@ -115,12 +124,12 @@ public final class RecoveryLog {
 
     /** If asked to, it returns why the record has no effect. Otherwise, or if it has one, it returns null. */
     @Nullable
-    String add(ApprovedRecovery recovery, AppId app, Roster roster, boolean wantsObjection) {
+    String add(ApprovedRecovery recovery, AppId app, Roster roster, long timeMillis, boolean wantsObjection) {
         boolean isRepeated = wantsObjection && of(recovery.plan()).isPresent();
         if (recovery.namesAQuorumOf(roster)) {
             Account account = accounts.computeIfAbsent(
                     new Sender(roster.memberName(app.member()), Courier.is(app)), any -> new Account());
-            var entry = new Entry(recovery, roster, account);
+            var entry = new Entry(recovery, roster, timeMillis, account);
             account.unseen.add(entry);
             entries.add(entry);
         }

@@ -37,6 +37,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
@@ -332,6 +334,33 @@ class OffsetsAcrossGroupsTest {
                 return consumer.poll(Duration.ofSeconds(1)).records(new TopicPartition(TOPIC, 0)).stream()
                         .anyMatch(record -> record.offset() == 5);
             });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"earliest", "latest"})
+    void aFirstCommitStandsAfterARecoveryThatHasLostNothing(String reset) throws IOException {
+        createTopicIn(1);
+        try (var consumer = rig.consumer(
+                "group.id=running",
+                "auto.offset.reset=" + reset,
+                "enable.auto.commit=false",
+                "session.timeout.ms=280000")) {
+            consumer.subscribe(List.of(TOPIC));
+            GatewayRig.until("it had read", () -> {
+                publish(1);
+                return !consumer.poll(Duration.ofMillis(200)).isEmpty();
+            });
+            BackupsOfGroupOne.backUp(rig);
+            BackupsOfGroupOne.restoreAndRecover(rig);
+            publish(1);
+            GatewayRig.until(
+                    "it had the new record",
+                    () -> consumer.poll(Duration.ofMillis(200)).records(new TopicPartition(TOPIC, 0)).stream()
+                            .anyMatch(record -> record.leaderEpoch().equals(Optional.of(1))));
+            consumer.commitSync(GatewayRig.PATIENCE);
+
+            assertThat(resumed("running", 0)).isEqualTo(consumer.position(new TopicPartition(TOPIC, 0)));
         }
     }
 

@@ -177,14 +177,7 @@ public final class GrowthWatch {
     private void askWitnesses(Route route, String topic, Runnable then) {
         var done = new CompletableFuture<Void>();
         var answers = new Answers(route, topic);
-        Scheduler.Alarm askMore = scheduler.alarm(() -> {
-            QuorumQuery.run(route, questionAbout(topic), answers, route.members.maxFaulty() + 1, count -> {
-                if (count > route.members.maxFaulty()) {
-                    answers.whenTaken(() -> done.complete(null));
-                }
-            });
-            readToTheEnd(topic, () -> done.complete(null));
-        });
+        Scheduler.Alarm askMore = scheduler.alarm(() -> askUntilShown(route, topic, done));
         askMore.setIn(route.delay.patienceMicros());
         QuorumQuery.runWithAFew(route, questionAbout(topic), answers, count -> {
             if (count > route.members.maxFaulty()) {
@@ -195,6 +188,22 @@ public final class GrowthWatch {
             }
         });
         done.thenRun(then);
+    }
+
+    private void askUntilShown(Route route, String topic, CompletableFuture<Void> done) {
+        var answers = new Answers(route, topic);
+        QuorumQuery.run(route, questionAbout(topic), answers, route.members.maxFaulty() + 1, count -> {
+            if (count > route.members.maxFaulty()) {
+                answers.whenTaken(() -> done.complete(null));
+            }
+        });
+        awaitPartition(topic, Integer.MAX_VALUE, grown -> {}, error -> {
+            if (error.failure() != Failure.UNAVAILABLE) {
+                done.complete(null);
+            } else if (!done.isDone()) {
+                scheduler.alarm(() -> askUntilShown(route, topic, done)).setIn(RETRY_MICROS);
+            }
+        });
     }
 
     /** Takes what several members show of one topic. */
@@ -285,7 +294,7 @@ public final class GrowthWatch {
         }
     }
 
-    /** No index is that high, so the wait ends when the log has no more. */
+    /** No index is that high, so the wait ends when the log has no more. It also ends without a quorum, or one liar's claim would hold the client up. */
     private void readToTheEnd(String topic, Runnable whenDone) {
         awaitPartition(topic, Integer.MAX_VALUE, grown -> {}, error -> whenDone.run());
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
@@ -41,15 +42,15 @@ class MissedGrowthTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aHomeCannotHideAGrowthFromANewClient(boolean reachesOnlyItsHome) {
+    @CsvSource({"false, 5000", "true, 5000", "true, 45000"})
+    void aHomeCannotHideAGrowthFromANewClient(boolean reachesOnlyItsHome, int forMillis) {
         growBehindTheHomesBack();
         List<Integer> right =
                 partitionsOfKeys(exchange.app(ClientOptions.DEFAULT.withHome(1)).publisher());
         exchange.nodes.stream().skip(1).forEach(node -> node.refusesClients = reachesOnlyItsHome);
         PublisherEngine sender = exchange.app().publisher();
         var sent = sendKeys(sender);
-        exchange.runFor(5_000);
+        exchange.runFor(forMillis);
         exchange.nodes.forEach(node -> node.refusesClients = false);
 
         assertThat(partitionsOf(sent)).isEqualTo(right);

@@ -1,0 +1,79 @@
+package org.tallystick.client;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+
+/**
+ * Tells whether a recovery may lately have lost writes to the registers of the client's member. Nothing shows that it has not: a register
+ * that has lost its first write looks like one that never had any, and a plan lists only the losses of which somebody kept proof.
+ *
+ * <p>A recovery counts until its plan has been in the governance log for as long as positions last. Thread-safe.
+ */
+final class RecoveredRegisters {
+    private record Recovery(int group, int number) {}
+
+    private final TallyClient client;
+    private final Set<Recovery> longPast = ConcurrentHashMap.newKeySet();
+
+    RecoveredRegisters(TallyClient client) {
+        this.client = client;
+    }
+
+    CompletableFuture<Boolean> mayHaveLostWrites() {
+        return client.knownTopic(
+                        Register.topicOf(client.roster().memberName(client.app().member())))
+                .thenCompose(this::mayHaveLostWritesIn)
+                .exceptionallyCompose(error ->
+                        Register.isMissing(error) ? mayHaveLostTheirTopic() : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<Boolean> mayHaveLostWritesIn(Topic registers) {
+        CompletableFuture<Boolean> any = Catalog.followsARecovery(registers.firstPartition())
+                ? mayHaveLostTheirTopic()
+                : CompletableFuture.completedFuture(false);
+        // The groups take the partitions in turn.
+        for (int index = 0; index < registers.groups().size(); index++) {
+            int group = registers.groupOf(index);
+            any = client.lastRecoveryOf(new TopicPartition(registers.name(), index))
+                    .thenCompose(last -> {
+                        if (last.possiblyStale()) {
+                            throw new ClientException(
+                                    Failure.UNAVAILABLE,
+                                    "Too few members answered to show that no recovery has lost the saved positions."
+                                            + " Check their status, then try again.");
+                        }
+                        return isRecent(new Recovery(group, last.value()));
+                    })
+                    .thenCombine(any, Boolean::logicalOr);
+        }
+        return any;
+    }
+
+    private CompletableFuture<Boolean> mayHaveLostTheirTopic() {
+        return client.governance()
+                .readProven(Catalog::recovery)
+                .thenCompose(number -> isRecent(new Recovery(0, number)));
+    }
+
+    private CompletableFuture<Boolean> isRecent(Recovery recovery) {
+        if (recovery.number == 0 || longPast.contains(recovery)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return client.governance()
+                .readProven(catalog -> catalog.recoveries().loggedAtMillis(recovery.group, recovery.number))
+                .thenApply(loggedAtMillis -> {
+                    if (loggedAtMillis.orElse(Long.MAX_VALUE)
+                            < System.currentTimeMillis() - Retention.DEFAULT.millis()) {
+                        longPast.add(recovery);
+                    }
+                    return !longPast.contains(recovery);
+                });
+    }
+}
