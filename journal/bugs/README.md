@@ -129,6 +129,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-1002](bug-ops-1002.md) | OPS-1002: a recovery that loses a group's position, and keeps its backlog, makes the group skip that backlog in silence |
 | [bug-conn-1003](bug-conn-1003.md) | CONN-1003: after a recovery that lost nothing, a confirmed first commit is undone and called diverged |
 | [bug-lib-1090](bug-lib-1090.md) | LIB-1090: a lying home could hide a growth by outlasting a request |
+| [bug-conn-1001](bug-conn-1001.md) | CONN-1001: a Java consumer that names its offsets skips records after a recovery with a loss |
+| [bug-conn-1004](bug-conn-1004.md) | CONN-1004: Kafka's tool shows no lag in an added partition, and the guide's `--to-current` skips its records |
+| [bug-conn-1005](bug-conn-1005.md) | CONN-1005: a native reader skips the backlog of a group that MirrorMaker has moved, and `tally lag` shows 0 |
 | [bug-gw-902](bug-gw-902.md) | GW-902: a new group that assigns itself partitions reads old records of an added one |
 | [bug-gw-802](bug-gw-802.md) | GW-802: a monitor that only asked for offsets wrote to the registers in every round |
 | [bug-gw-805](bug-gw-805.md) | GW-805: a running Kafka group skips records when its gateway restarts |

@@ -261,7 +261,7 @@ public final class GroupPositions {
     /**
      * True if the group has no position in this partition, but has one in a partition that the topic had before it. It must then start at
      * offset 0, or it would skip what was published between the growth and its next start. It is false if the group is known to have
-     * begun after the growth.
+     * begun after the growth. For a group that {@link #isMoved}, every partition counts whose offset has not been copied.
      */
     public boolean isAddedSince(TopicLayout topic, int index) {
         return isAddedSince(topic.name(), topic, index);
@@ -272,7 +272,12 @@ public final class GroupPositions {
         IntPredicate hasPosition = at -> bookmarks.byPartition().containsKey(new TopicPartition(name, at));
         return !hasPosition.test(index)
                 && index >= firstPartitionCountOf(name)
-                && IntStream.range(0, topic.placementOf(index).firstIndex()).anyMatch(hasPosition);
+                && IntStream.range(
+                                0,
+                                isMoved()
+                                        ? topic.partitionCount()
+                                        : topic.placementOf(index).firstIndex())
+                        .anyMatch(hasPosition);
     }
 
     List<TopicPartition> withoutPosition(Collection<TopicPartition> partitions) {

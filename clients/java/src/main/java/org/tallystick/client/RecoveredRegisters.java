@@ -35,7 +35,7 @@ final class RecoveredRegisters {
     }
 
     private CompletableFuture<Boolean> mayHaveLostWritesIn(Topic registers) {
-        CompletableFuture<Boolean> any = Catalog.followsARecovery(registers.firstPartition())
+        CompletableFuture<Boolean> any = registers.firstPartition() > Catalog.LAST_ID_BEFORE_ANY_RECOVERY
                 ? mayHaveLostTheirTopic()
                 : CompletableFuture.completedFuture(false);
         // The groups take the partitions in turn.

@@ -59,10 +59,25 @@ final class StartFinder {
             var unbegun = new ArrayList<>(fresh);
             unbegun.addAll(warning.partitions());
             return report(positions, partitions, otherwise)
-                    .thenCompose(told -> locate(unbegun, otherwise))
-                    .thenCompose(located ->
-                            heedRecoveries(fresh, otherwise).thenApply(heeded -> new Starts(located, unfounded)));
+                    .thenCompose(told -> startIn(topic, positions, fresh, otherwise))
+                    .thenCompose(start -> locate(unbegun, start)
+                            .thenCompose(located ->
+                                    heedRecoveries(fresh, start).thenApply(heeded -> new Starts(located, unfounded))));
         });
+    }
+
+    /** MirrorMaker copies no offset for a group that is far behind. */
+    private CompletableFuture<Start> startIn(
+            TopicLayout topic, GroupPositions positions, List<TopicPartition> fresh, Start otherwise) {
+        if (fresh.isEmpty() || !isAtTheEnd(otherwise) || !positions.isMoved()) {
+            return CompletableFuture.completedFuture(otherwise);
+        }
+        return CopyNotes.mayBeACopy(
+                        topic.name(),
+                        note -> PositionStore.ofKafkaGroups(client, note.tableIndex())
+                                .readPositions()
+                                .thenApply(table -> table.numberOf(note) > 0))
+                .thenApply(isCopy -> isCopy ? Start.earliest() : otherwise);
     }
 
     /** Every new reader looks like one whose positions a recovery has lost, so this holds up only those that would pass messages. */

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,26 +86,42 @@ final class DoubtedOffsets {
 
     /** Where a consumer goes on in these partitions. */
     CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, Predicate<TopicPartition> hasJustBegun) {
-        return positions
-                .warningsAbout(partitions, app.client())
-                .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
-                .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
+        return findStarts(partitions, hasJustBegun)
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::watchForItsConsumer))
                 .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
                 .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
-                .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
-                .thenCompose(_ -> Futures.forEach(
-                        partitions.stream().filter(hasJustBegun.negate()).toList(), this::goOnIfRunning))
-                .thenCompose(_ -> startIfRecovered(
-                        partitions.stream().filter(hasJustBegun.negate()).toList()))
                 .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of(), List.copyOf(premises)));
     }
 
-    /** For tools, which would otherwise count the lag from a lost offset. */
-    CompletableFuture<Resumed> withoutLosses(Bookmarks all) {
-        return Futures.forEach(all.byPartition().keySet(), this::setBackIfLost)
-                .thenApply(_ -> new Resumed(all.with(starts), Map.of(), Map.of(), List.of()));
+    /** For tools, which would otherwise count the lag from a lost offset, and take the end where a consumer is given the start. */
+    CompletableFuture<Resumed> resolveAll(Bookmarks all, Predicate<TopicPartition> hasJustBegun) {
+        Set<String> topics =
+                all.byPartition().keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
+        Set<TopicPartition> unbegun = ConcurrentHashMap.newKeySet();
+        return Futures.forEach(
+                        topics,
+                        name -> unlessUnreadable(app.topic(ReceiptTopics.topicBehind(name))
+                                .thenAccept(topic -> IntStream.range(0, topic.partitionCount())
+                                        .mapToObj(index -> new TopicPartition(name, index))
+                                        .filter(partition -> !hasOffset(partition))
+                                        .forEach(unbegun::add))))
+                .thenCompose(_ -> findStarts(List.copyOf(unbegun), hasJustBegun))
+                .thenCombine(
+                        Futures.forEach(all.byPartition().keySet(), this::setBackIfLost),
+                        (_, _) -> new Resumed(all.with(starts), Map.of(), Map.of(), List.of()));
+    }
+
+    private CompletableFuture<?> findStarts(List<TopicPartition> partitions, Predicate<TopicPartition> hasJustBegun) {
+        List<TopicPartition> rebalanced =
+                partitions.stream().filter(hasJustBegun.negate()).toList();
+        return positions
+                .warningsAbout(partitions, app.client())
+                .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
+                .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
+                .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
+                .thenCompose(_ -> Futures.forEach(rebalanced, this::goOnIfRunning))
+                .thenCompose(_ -> startIfRecovered(rebalanced));
     }
 
     /** What is to be noted where {@link #resolve} has found the group to be new. */

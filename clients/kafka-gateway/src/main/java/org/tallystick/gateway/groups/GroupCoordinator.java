@@ -53,6 +53,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.tallystick.client.CopyNotes;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -134,7 +135,7 @@ public final class GroupCoordinator {
                 thread,
                 note -> OffsetStore.forConsumers(claim.confirmed()
                         .thenComposeAsync(
-                                _ -> offsetStore.store(Map.of(note, 1L, MovedGroups.ANY_KNOWN_COPY, 1L)), thread)));
+                                _ -> offsetStore.store(Map.of(note, 1L, CopyNotes.ANY_KNOWN_COPY, 1L)), thread)));
         this.ticks = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 

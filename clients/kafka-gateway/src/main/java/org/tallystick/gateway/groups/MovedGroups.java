@@ -4,9 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import org.tallystick.client.CopyNotes;
 import org.tallystick.client.TableNote;
-import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.MirrorMakerIds;
 
 /**
@@ -14,9 +13,6 @@ import org.tallystick.gateway.wire.MirrorMakerIds;
  * checkpoints, as it does at each start. Only the coordinator's thread calls it.
  */
 final class MovedGroups {
-    /** Stored with each topic whose producer is known to copy. */
-    static final TableNote ANY_KNOWN_COPY = TableNote.ofCopiedTopic("");
-
     private final OffsetStore store;
     private final Executor thread;
 
@@ -29,7 +25,7 @@ final class MovedGroups {
     CompletableFuture<Void> noteMover(String clientId, List<String> clusters) {
         var notes = new HashMap<TableNote, Long>();
         notes.put(moverOf(clientId), 1L);
-        clusters.forEach(cluster -> notes.put(copiesFrom(cluster), 1L));
+        clusters.forEach(cluster -> notes.put(CopyNotes.ofCopiesFrom(cluster), 1L));
         return store.store(notes);
     }
 
@@ -43,20 +39,8 @@ final class MovedGroups {
                 thread);
     }
 
-    /** Whether a moved group may have unread copies there. If it is not known what has been copied, any topic may have been. */
-    static CompletableFuture<Boolean> mayBeACopy(
-            String topic, Function<TableNote, CompletableFuture<Boolean>> isStored) {
-        List<TableNote> signs = List.of(TableNote.ofCopiedTopic(topic), copiesFrom(topic.replaceFirst("\\..*", "")));
-        return Futures.forEach(signs, isStored)
-                .thenCombine(isStored.apply(ANY_KNOWN_COPY), (found, knowsAny) -> found.contains(true) || !knowsAny);
-    }
-
     /** Kafka numbers the admin clients of a process that gives them no ID. */
     private static TableNote moverOf(String clientId) {
         return TableNote.ofMover(clientId.startsWith("adminclient-") ? "adminclient-" : clientId);
-    }
-
-    private static TableNote copiesFrom(String cluster) {
-        return TableNote.ofCopiedTopic(cluster + ".*");
     }
 }

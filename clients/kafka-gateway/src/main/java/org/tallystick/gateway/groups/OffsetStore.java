@@ -24,6 +24,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.CommitFacts;
+import org.tallystick.client.CopyNotes;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.LagMeter;
@@ -112,9 +113,9 @@ final class OffsetStore {
             Caller caller,
             Predicate<TopicPartition> hasJustBegun) {
         var doubted = new DoubtedOffsets(
-                app, checked, topic -> MovedGroups.mayBeACopy(topic, this::has), group, positions, caller);
+                app, checked, topic -> CopyNotes.mayBeACopy(topic, this::has), group, positions, caller);
         if (partitions.isEmpty()) {
-            return deleted.leaveOutOf(positions.bookmarks()).thenCompose(doubted::withoutLosses);
+            return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, hasJustBegun));
         }
         return doubted.resolve(partitions, hasJustBegun)
                 .thenComposeAsync(
@@ -236,9 +237,9 @@ final class OffsetStore {
                         kept -> Optional.of(new Bookmark(kept.getValue(), null, DoubtedOffsets.LOST_NOTE))));
     }
 
-    /** Early releases of librdkafka know no {@link LeaderEpochs}. */
+    /** Early releases of librdkafka know no {@link LeaderEpochs}, and an app that names a bare offset may have kept it from before a loss. */
     private static boolean isCheckedByItsConsumer(Commit commit, ClientSoftware software) {
-        return LeaderEpochs.areCheckedBy(software) && (software == ClientSoftware.JAVA || commit.leaderEpoch() >= 0);
+        return LeaderEpochs.areCheckedBy(software) && commit.leaderEpoch() >= 0;
     }
 
     /**

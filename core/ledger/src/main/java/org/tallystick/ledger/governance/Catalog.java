@@ -35,6 +35,8 @@ public final class Catalog implements EndedRows.Decisions {
     /** The governance log is an ordinary partition, hosted by group 0. Its records are bare commands. */
     public static final int GOVERNANCE_PARTITION = BatchHeader.GOVERNANCE_PARTITION;
 
+    public static final int LAST_ID_BEFORE_ANY_RECOVERY = TopicTable.IDS_PER_RECOVERY;
+
     /** Of topics that are not deleted. It bounds a node's memory, whatever apps ask for. */
     public static final int MAX_PARTITIONS_PER_GROUP = 50_000;
 
@@ -294,11 +296,6 @@ public final class Catalog implements EndedRows.Decisions {
         return partition > GOVERNANCE_PARTITION
                 && partition <= recovery() * TopicTable.IDS_PER_RECOVERY
                 && historyOf(partition).isEmpty();
-    }
-
-    /** True for a partition ID that was given out after a recovery of group 0. */
-    public static boolean followsARecovery(int partition) {
-        return partition > TopicTable.IDS_PER_RECOVERY;
     }
 
     public RecoveryLog recoveries() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,7 +16,8 @@ import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Start;
-import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.Founding;
 
 /** A recovery takes the registers back to before a group's first position, and its topic loses nothing. */
@@ -29,8 +29,10 @@ class LostPositionsTest {
     void neitherKindOfReaderIsTakenForNew(@TempDir Path folder) throws IOException {
         Founding.onLoopback(folder.resolve("exchange"), BackupsOfGroupOne.ALL.size(), 2);
         try (GatewayRig rig = GatewayRig.withNodesInThisJvm(folder)) {
+            assertThat(rig.client.createTopic("first", 32).join().topic().groups())
+                    .containsExactly(1);
             rig.client
-                    .createTopic(new CreateTopic(ORDERS.topic(), 8).inGroups(List.of(0)))
+                    .createTopic(ORDERS.topic(), 64, Retention.DEFAULT, Access.OPEN)
                     .join();
             // This member has no registers yet, so they go to the emptier group.
             Path app = rig.newProfile(1, "desk");

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -37,8 +38,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.GroupSubscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
@@ -337,9 +336,38 @@ class OffsetsAcrossGroupsTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"earliest", "latest"})
-    void aFirstCommitStandsAfterARecoveryThatHasLostNothing(String reset) throws IOException {
+    @Test
+    void aMembersBareCommitOfALostOffsetIsRefused() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        commit("running", 5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        try (var consumer = rig.consumer("group.id=running", "enable.auto.commit=false")) {
+            consumer.subscribe(List.of(TOPIC));
+            GatewayRig.poll(consumer, 5);
+            BackupsOfGroupOne.restoreAndRecover(rig);
+            publish(12);
+            GatewayRig.poll(consumer, 1);
+
+            assertThatThrownBy(() -> consumer.commitSync(
+                            Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)), GatewayRig.PATIENCE))
+                    .isInstanceOf(CommitFailedException.class);
+        }
+        assertThat(resumed("running", 0)).isEqualTo(5);
+    }
+
+    @Test
+    void aFirstCommitStandsAfterARecoveryThatHasLostNothing() throws IOException {
+        assertThatAFirstCommitStands("earliest");
+    }
+
+    @Test
+    void alsoIfTheGroupHadBegunAtTheEnd() throws IOException {
+        assertThatAFirstCommitStands("latest");
+    }
+
+    private void assertThatAFirstCommitStands(String reset) throws IOException {
         createTopicIn(1);
         try (var consumer = rig.consumer(
                 "group.id=running",

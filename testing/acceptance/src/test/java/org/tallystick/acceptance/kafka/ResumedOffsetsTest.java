@@ -191,6 +191,42 @@ class ResumedOffsetsTest {
     }
 
     @Test
+    void soHasTheListOfItsOffsets() throws Exception {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile)) {
+            commit(ORDERS.topic());
+        }
+        client.growTopic(ORDERS.topic(), 2).join();
+
+        try (var _ = gatewayOf(profile);
+                var admin = Admin.create(settingsOf("operator"))) {
+            assertThat(admin.listConsumerGroupOffsets(GROUP)
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void aMovedGroupsLagAndItsNativeReaderHaveThePartitionsWithoutACopiedOffset() throws Exception {
+        client.createTopic("partly", 2).join();
+        Topic orders = client.createTopic(ORDERS.topic(), 1).join().topic();
+        publish(1);
+        try (var _ = gatewayOf(profile);
+                var admin = Admin.create(settingsOf("a->b|task|checkpoint-target-admin"))) {
+            admin.describeConsumerGroups(List.of(GROUP)).all().get();
+            commit("partly");
+        }
+
+        assertThat(client.lags(Duration.ofHours(1))).hasSize(2);
+        client.savedPositions(GROUP)
+                .resume(client.newSubscriber(), orders, Start.end())
+                .join();
+        assertThat(client.savedPositions(GROUP).load().join().byPartition().get(ORDERS))
+                .returns(0L, Bookmark::nextOffset);
+    }
+
+    @Test
     void aLagThatIsNotKnownIsNotShownAsZero() throws IOException {
         client.createTopic(ORDERS.topic(), 1).join();
         publish(3);
