@@ -15,6 +15,6 @@ The commit of 100 is then stored under the new recovery. By reading, Connect's s
 
 **Fix.** Only a commit that names an epoch counts as checked by its consumer, whatever the client.
 
-**Test.** `OffsetsAcrossGroupsTest#aMembersBareCommitOfALostOffsetIsRefused`.
+**Test.** `OffsetsAcrossGroupsTest#aMembersBareCommitOfALostOffsetDoesNotStand`.
 
 **Cost.** After a recovery that has lost nothing, such a member's first commit of new records fails too, and its group rebalances once. A bare offset does not show which log it is of.
