@@ -708,3 +708,6 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-2](bug-kb-2.md) | KB-2: a recovery after changes of keys lost what the stores held |
 | [bug-new-progress-101](bug-new-progress-101.md) | NEW-PROGRESS-101: a height that a liar had hidden stayed hidden after it stopped lying |
 | [bug-new-sim-30](bug-new-sim-30.md) | NEW-SIM-30: the simulator's own questions used up a run's events |
+| [bug-kb-14](bug-kb-14.md) | KB-14: five current nodes changed leaders and certified almost nothing for 90 s |
+| [bug-kb-15](bug-kb-15.md) | KB-15: a freeze or a return of two members held messages for up to 16.5 s |
+| [bug-kb-16](bug-kb-16.md) | KB-16: after a power cut, a backlog never cleared on two cores |

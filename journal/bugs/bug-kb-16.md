@@ -1,0 +1,18 @@
+# KB-16: after a power cut, a backlog never cleared on two cores
+
+**Found by** [a run of `storm.yaml`](../leader-changes-that-do-not-feed-themselves.md#on-real-processes), and by seed 90142 of `waves` in [the ninth promise check](../the-ninth-promise-check.md). Neither shows a bug of today's code.
+
+**The run.** Seven nodes and all clients shared two cores, and were offered 1,000 messages a second. Before the power cut, their worst 30 s had carried 851 a second.
+So they had little or no capacity to spare, without which no backlog can clear. On three cores, which carried 4,759 a second, it cleared in 83 s.
+
+**The seed.** It has since held twice with seven members, on e5fc271fd and [on f341a8261](../the-promise-check-with-seven-again.md).
+
+**In the simulator,** seven nodes started after a power cut with a waiting message in each of 420 partitions.
+
+| Time that a node takes for a statement | New messages a second | Outcome | Changes of view |
+|---|---|---|---|
+| 2 ms | 10 | The backlog was gone after 38 s. | 422 |
+| 6 ms | 3 | It stayed between 239 and 322 messages from 60 s to the end at 150 s. | 422 |
+
+We first took the second run for this bug, and suspected repeated votes. But in 30 s a node received about 520 votes of each phase, which is six for each message that was logged.
+Those and their envelopes took 19 s of its time, and heartbeats and probes took 10 s. So that load was the nodes' whole capacity, and no work was done twice.
