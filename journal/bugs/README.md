@@ -577,11 +577,11 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-702](bug-ops-702.md) | OPS-702: a new member is charged for its predecessor's messages (open) |
 | [bug-ops-705](bug-ops-705.md) | OPS-705: an old publisher's messages were logged but never acknowledged |
 | [bug-core-804](bug-core-804.md) | CORE-804: a second recovery forgot what the first gave up |
-| [bug-core-803](bug-core-803.md) | CORE-803: an abandoned replacement keeps groups from being added (open) |
+| [bug-core-803](bug-core-803.md) | CORE-803: an abandoned replacement kept groups from being added |
 | [bug-kb-5](bug-kb-5.md) | KB-5: a recovery's signers must choose between two rival locks (open) |
 | [bug-kb-6](bug-kb-6.md) | KB-6: liars disputed or misstated what an earlier recovery kept |
 | [bug-kb-7](bug-kb-7.md) | KB-7: liars with retired authority keys completed a plan that was never enacted |
-| [bug-kb-11](bug-kb-11.md) | KB-11: a lost change of the roster still verifies (open) |
+| [bug-kb-11](bug-kb-11.md) | KB-11: after a lost change of the roster, a receipt could bear either of two names |
 | [bug-kb-17](bug-kb-17.md) | KB-17: a liar fed a lost branch to an empty node |
 | [bug-kb-19](bug-kb-19.md) | KB-19: rebuilt nodes stayed silent once three of a recovery's signers had new keys |
 | [bug-ops-203](bug-ops-203.md) | OPS-203: once a member was replaced, nobody could sign the last recovery again |
@@ -598,7 +598,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-9](bug-rev-9.md) | REV-9: five fault tests were eased after they failed |
 | [bug-gw-801](bug-gw-801.md) | GW-801: a group of nodes that was down held up a plain Java producer in the others |
 | [bug-gw-903](bug-gw-903.md) | GW-903: a Kafka client did not go on while the holding gateway was cut off |
-| [bug-core-802](bug-core-802.md) | CORE-802: An empty node can still be fed a lost branch, because it counts itself |
+| [bug-core-802](bug-core-802.md) | An empty node could still be fed a lost branch, because it counted itself (CORE-802) |
 | [bug-core-801](bug-core-801.md) | CORE-801: After one change of an authority key, a second recovery passes off lost messages as kept |
 | [bug-rev-11](bug-rev-11.md) | REV-11: the promise check ignored a last reader that had died |
 | [bug-ci-203](bug-ci-203.md) | CI-203: a test's bare client waited for ever at a node that had stepped down |

@@ -1,4 +1,4 @@
-# An empty node can still be fed a lost branch, because it counts itself (CORE-802)
+# An empty node could still be fed a lost branch, because it counted itself (CORE-802)
 
 **Found by** a model that tested the fixes of recoveries and had not written them, at 17dabbfb3.
 
@@ -10,4 +10,4 @@
 
 **The cause.** `Recoveries.isConfirmed` asks for q − 1 peers, and counts the node itself. The f + 1 members that this quorum shares with the enacting one can be the f liars and the node itself, which has forgotten.
 
-**A fix to try.** A node with amnesia could wait for q other members, as it does to rejoin. It would then fetch nothing while f others are down. A node that is halted or excused by its own report needs no such wait.
+**Fix.** [KB-17](bug-kb-17.md) has it, and its test.

@@ -10,7 +10,8 @@
 
 **Cost.** A node that starts while fewer than q members run serves what it has, and no longer catches up until they do.
 
-**What remains (CORE-802).** A model that tested the fix and had not written it showed that exception on four real members. A node with amnesia could wait for q others, but would then fetch nothing while f are down. That was not tried.
-`norIfAllItsFirstPeersDenyTheRecoveryOrHaveMissedIt` is marked as expected to fail.
+**The exception (CORE-802).** A model that tested the fix and had not written it showed it on four real members. A node with amnesia now waits for q others, as it does to rejoin.
+So it fetches nothing while f others are down, when the group is halted anyway. `norIfAllItsFirstPeersDenyTheRecoveryOrHaveMissedIt` shows that.
+`DiskTroubleTest#aWipedMemberDoesNotVoteUntilFiveOthersHaveLetItRejoin` demanded that such a node catch up from four peers. It cannot tell those from two liars and two stale members, so that test now demands that it wait for the fifth.
 
-**Test.** `LostBranchTest#aLiarCannotFeedItToAnEmptyNodeThatHasYetToHearOfTheRecovery`. `ForgottenLostTopicTest` needs a node that has been fed, so there four peers now hide the recovery in place of two.
+**Test.** `LostBranchTest#aLiarCannotFeedItToAnEmptyNodeThatHasYetToHearOfTheRecovery`. `ForgottenLostTopicTest` needs a node that has been fed, so there five peers now hide the recovery in place of two.

@@ -145,7 +145,8 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
   const nodes = new Map(motion.nodes.map(({ group, keys }) => [group, keys]));
   const { member, holder, keepsCredentials } = motion;
   const followsARecovery = certificate.leaf.view >> 40n > 0n;
-  return roster.withChange({ member, holder, keepsCredentials, nodes, beganAtHeight: header.height, followsARecovery });
+  const { height: beganAtHeight, level } = header;
+  return roster.withChange({ member, holder, keepsCredentials, nodes, beganAtHeight, level, followsARecovery });
 }
 
 /** The roster under which a file of this group is checked. */

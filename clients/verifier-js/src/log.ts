@@ -37,6 +37,7 @@ export interface Slice extends SignedSlice {
 
 export interface Header {
   group: number;
+  level: number;
   epoch: number;
   partition: number;
   height: bigint;
@@ -140,8 +141,7 @@ export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes): boolean {
 
 const LATEST_LEVEL = 3;
 
-/** Gives the epoch. Files are verified by the same rules at all levels. */
-function readLevelAndEpoch(reader: Reader): number {
+function readLevelAndEpoch(reader: Reader): { level: number; epoch: number } {
   const both = reader.u32();
   const level = both >>> 24;
   must(level !== 1, "level 1 must be written as 0");
@@ -149,14 +149,14 @@ function readLevelAndEpoch(reader: Reader): number {
     level <= LATEST_LEVEL,
     `a batch is of format level ${level}, and this release reads levels up to ${LATEST_LEVEL}`,
   );
-  return both & 0xffffff;
+  return { level: level || 1, epoch: both & 0xffffff };
 }
 
 export function readHeader(reader: Reader): Header {
   const start = reader.position;
   return {
     group: reader.u16(),
-    epoch: readLevelAndEpoch(reader),
+    ...readLevelAndEpoch(reader),
     partition: reader.u32(),
     height: reader.u64(),
     firstOffset: reader.u64(),

@@ -6,7 +6,7 @@ import type { Roster } from "./roster.js";
 import { signedBytes, verifyEd25519 } from "./signature.js";
 import { climb, leafHash, readLongPath } from "./tree.js";
 import type { Place } from "./verdict.js";
-import { must, type Reader, same } from "./wire.js";
+import { type Bytes, must, type Reader, same, text } from "./wire.js";
 
 const MOST_PARTITIONS = 10_000;
 
@@ -64,9 +64,16 @@ export function checkProvenance(known: Roster, provenance: Provenance, header: H
 export function checkIssued(roster: Roster, slice: SignedSlice, header: Header): string {
   const { epoch } = header;
   const { name } = roster.holder(slice.member, epoch);
-  const message = signedBytes("credential", roster.exchange, slice.encodedApp);
+  const hasSigned = (key: Bytes, ...more: Bytes[]) =>
+    verifyEd25519(
+      key,
+      signedBytes("credential", roster.exchange, slice.encodedApp, ...more),
+      slice.authorship.credential,
+    );
   must(
-    roster.issuers(slice.member, epoch).some((key) => verifyEd25519(key, message, slice.authorship.credential)),
+    roster
+      .issuers(slice.member, epoch)
+      .some((key) => hasSigned(key) || (roster.signsItsName(slice.member, key) && hasSigned(key, text(name)))),
     `the credential of ${slice.app} is not from ${name}`,
   );
   return name;

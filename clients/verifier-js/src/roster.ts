@@ -20,6 +20,8 @@ export interface Change {
   /** The seat's nodes, by group. Those of other groups stay as they were. */
   nodes: Map<number, Keys>;
   beganAtHeight: bigint;
+  /** The format level of its batch. */
+  level: number;
   /** Whether it was certified in the views of a recovery. */
   followsARecovery: boolean;
 }
@@ -110,6 +112,12 @@ export class Roster {
         (keys, change) => [change.holder.authorityKey, ...(change.keepsCredentials ? keys : [])],
         [this.holder(member, 0).authorityKey],
       );
+  }
+
+  /** Whether a change of level 3 or later brought this key in, so that it may sign its member's name into credentials. */
+  signsItsName(member: number, issuer: Bytes): boolean {
+    const first = this.changes.find((change) => change.member === member && same(change.holder.authorityKey, issuer));
+    return first !== undefined && first.level >= 3 && !same(this.holder(member, 0).authorityKey, issuer);
   }
 
   /** An epoch that ended after a recovery may have batches which name lost heights above its end. */

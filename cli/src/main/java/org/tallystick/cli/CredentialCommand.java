@@ -89,7 +89,7 @@ final class CredentialCommand {
             var id = new AppId(member, app, PublicFiles.readApp(publicKey));
             TopicKeyring secrets = keyringOf.apply(id);
             new IssuedCredentials(authorityFile).add(roster, id);
-            PublicFiles.writeCredential(file, roster, Credential.issue(roster.exchange(), authority, id), secrets);
+            PublicFiles.writeCredential(file, roster, Credential.issue(roster, authority, id), secrets);
         }
         System.out.println("Issued a credential to " + roster.memberName(member) + "/" + app + " in " + file + ".");
     }

@@ -48,7 +48,7 @@ public record ClientProfile(
         return new ClientProfile(
                 roster,
                 keys,
-                Credential.issue(roster.exchange(), authority, app),
+                Credential.issue(roster, authority, app),
                 member,
                 TopicKeyring.issue(roster.exchange(), List.of(authority), app));
     }

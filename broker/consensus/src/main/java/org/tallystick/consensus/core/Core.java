@@ -92,7 +92,7 @@ public final class Core {
         viewChanges = new ViewChanges(seat, clock, checkpoints, vetoes, peers, listener);
         counters = new PeerCounters(seat, epochs, groupCommit, effects);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, counters, shared, effects);
-        recoveries = new Recoveries(partitions, epochs, shared, effects);
+        recoveries = new Recoveries(partitions, epochs, shared, amnesia, effects);
         follower = seat.ordersGovernance()
                 ? null
                 : new GovernanceFollower(partitions, epochs, shared, peers, recoveries, effects);

@@ -17,6 +17,7 @@ final class Recoveries {
     private final Partitions partitions;
     private final Epochs epochs;
     private final Partition.Shared shared;
+    private final Amnesia amnesia;
     private final Effects effects;
 
     /** By member, the number of the last recovery that it has stated, or -1. A bare word can only keep that member from being counted. */
@@ -27,14 +28,15 @@ final class Recoveries {
     /** By member, other signatures of the enacted recovery, until they are checked against a roster that peers have vouched for. */
     private final Map<Integer, SignedRecovery> deferred = new TreeMap<>();
 
-    private boolean isConfirmed;
+    private long mostAgreeing;
 
     // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
     private int signersInUse;
     private int countedInEpoch = -1;
     private int loggedRecordsSeen;
 
-    Recoveries(Partitions partitions, Epochs epochs, Partition.Shared shared, Effects effects) {
+    Recoveries(Partitions partitions, Epochs epochs, Partition.Shared shared, Amnesia amnesia, Effects effects) {
+        this.amnesia = amnesia;
         this.partitions = partitions;
         this.epochs = epochs;
         this.shared = shared;
@@ -79,16 +81,16 @@ final class Recoveries {
         long agreeing = stated.stream()
                 .filter(number -> number >= 0 && number <= enacted().number())
                 .count();
-        isConfirmed |= agreeing + 1 >= shared.seat().quorum();
+        mostAgreeing = Math.max(mostAgreeing, agreeing);
         return later != null;
     }
 
     /**
-     * True once a quorum, with this replica, has known of no later recovery than it does. Until then it stores no peer's history, which
-     * may be a lost branch that it could never leave again (P7, P8).
+     * True once a quorum has known of no later recovery than this replica does. Until then it stores no peer's history, which
+     * may be a lost branch that it could never leave again (P7, P8). With amnesia it does not count itself, as it may have enacted one.
      */
     boolean isConfirmed() {
-        return isConfirmed;
+        return mostAgreeing + (amnesia.isPresent() ? 0 : 1) >= shared.seat().quorum();
     }
 
     /** A disk of format level 1 has its recovery's bases without the signatures, which the governance log may hold. */

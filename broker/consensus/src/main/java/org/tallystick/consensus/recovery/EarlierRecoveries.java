@@ -83,12 +83,7 @@ final class EarlierRecoveries {
                     best.size() <= 1,
                     "the reports disagree about what recovery " + next
                             + " kept, so some of them are false. The sides are "
-                            + accountsOf(next).values().stream()
-                                    .map(side -> side.stream()
-                                            .map(roster::memberName)
-                                            .toList())
-                                    .toList()
-                            + ". See docs/guides/recovery.md");
+                            + accountsOf(next).values() + ". See docs/guides/recovery.md");
             boolean isTaken = !best.isEmpty() && best.getFirst().weight() <= room;
             if (!isTaken || provenOf(next).isEmpty()) {
                 unsettled.accept(next);
@@ -104,11 +99,11 @@ final class EarlierRecoveries {
     }
 
     /** Each with the members that give it. */
-    private Map<RecoveryBases, List<Integer>> accountsOf(long recovery) {
-        var accounts = new LinkedHashMap<RecoveryBases, List<Integer>>();
+    private Map<RecoveryBases, List<String>> accountsOf(long recovery) {
+        var accounts = new LinkedHashMap<RecoveryBases, List<String>>();
         stated.forEach((member, known) -> known.only(recovery)
                 .ifPresent(account -> accounts.computeIfAbsent(account, _ -> new ArrayList<>())
-                        .add(member)));
+                        .add(roster.memberName(member))));
         return accounts;
     }
 
@@ -119,16 +114,12 @@ final class EarlierRecoveries {
 
     private List<RecoveryBases> provenOf(long recovery) {
         List<RecoveryBases> known = accountsIn(approved, recovery);
-        if (!known.isEmpty()) {
-            return known;
-        }
         Stream<RecoveryBases> witnessed = accountsOf(recovery).entrySet().stream()
                 .filter(account ->
                         account.getValue().size() > roster.group(group).maxFaulty())
                 .map(Map.Entry::getKey);
-        return Stream.concat(witnessed, accountsIn(signed, recovery).stream())
-                .distinct()
-                .toList();
+        Stream<RecoveryBases> shown = Stream.concat(witnessed, accountsIn(signed, recovery).stream());
+        return known.isEmpty() ? shown.distinct().toList() : known;
     }
 
     private static List<RecoveryBases> accountsIn(List<RecoveryBases> plans, long recovery) {

@@ -771,14 +771,8 @@ public final class RecoveryPlanner {
     }
 
     private Candidate emptyBase(int partition) {
-        return new Candidate(
-                new Leaf(
-                        partition,
-                        0,
-                        0,
-                        ChainHead.genesis(roster.exchange(), partition).hash()),
-                0,
-                0);
+        Digest genesis = ChainHead.genesis(roster.exchange(), partition).hash();
+        return new Candidate(new Leaf(partition, 0, 0, genesis), 0, 0);
     }
 
     /**

@@ -175,7 +175,7 @@ final class ProofFactory {
 
     /** For the app of seat 0, from the authority that now holds it. */
     Credential credential() {
-        return Credential.issue(roster.exchange(), authorities.get(0), new AppId(0, "release-desk", app.publicKeys()));
+        return Credential.issue(roster, authorities.get(0), new AppId(0, "release-desk", app.publicKeys()));
     }
 
     ChainHead genesis(int partition) {

@@ -438,6 +438,20 @@ final class ReceiptVectors extends ProofVector.Maker {
         invalid("former-members-app-afterwards", under(succeeded, own), notIssued);
         invalid("successors-app-beforehand", under(proofFactory, succeeded.credential()), succeeded.roster, notIssued);
 
+        SigningKey successor = succeeded.authorities.get(0);
+        valid(
+                "credential-without-a-name",
+                under(succeeded, Credential.issue(exchange, successor, own.app())),
+                "'publisher':{'member':'newcomer'");
+        // A recovery has lost this change, which gave the same key another name.
+        ProofFactory lost = ProofFactory.ofSeven();
+        lost.changeSeat(0, "lost-name");
+        Receipt kept = succeeded.receipt(succeeded.certified(succeeded.batch(genesis, "From the newcomer")));
+        invalid(
+                "credential-under-a-lost-name",
+                with(kept, null, lost.rosterProof().changes()),
+                notIssued);
+
         valid("credential-kept", under(withNewAuthorityKey(true), own), "'publisher':{'member':'customs'");
         invalid("credential-voided", under(withNewAuthorityKey(false), own), notIssued);
     }

@@ -26,8 +26,7 @@ public record AddGroup(Charter charter) implements Encodable {
                 .filter(change -> change.replacesAMemberOf(catalog.roster()))
                 .findFirst()
                 .map(change -> "the replacement of " + catalog.roster().memberName(change.member())
-                        + " has been proposed, and would leave it its node there. Enact that first, or reject it while it is open."
-                        + " Once approved, it ends only when it expires or another change of the roster is enacted")
+                        + " has been proposed, and would leave it its node there. Enact that first, or reject it")
                 .orElse(null);
     }
 

@@ -124,7 +124,10 @@ public final class Decisions {
         if (decision == null) {
             return "there is no such proposal";
         }
-        if (decision.state() != Decision.State.OPEN) {
+        boolean givesUpAChange = decision.state() == Decision.State.APPROVED
+                && !motionVote.approves()
+                && catalog.level() >= FormatLevel.THIRD;
+        if (decision.state() != Decision.State.OPEN && !givesUpAChange) {
             return "proposal " + decision.number() + " is closed ("
                     + decision.state().name().toLowerCase(Locale.ROOT) + ")";
         }
@@ -165,7 +168,7 @@ public final class Decisions {
                         before.opening(),
                         state,
                         countedVotes,
-                        state == Decision.State.OPEN ? before.height() : head.height(),
+                        state == before.state() ? before.height() : head.height(),
                         motionEffect.differences(),
                         state == Decision.State.FAILED ? motionEffect.objection() : null));
         if (!motionVote.approves() && before.motion().changes().get(0) instanceof ChangeSeat) {
@@ -226,6 +229,9 @@ public final class Decisions {
                         || roster.memberName(last.member())
                                 .equals(decision.opening().member()));
         int left = roster.members().size() - decision.side(false, roster).size();
-        return isWithdrawn || left < motionEffect.quorum() ? Decision.State.REJECTED : Decision.State.OPEN;
+        if (isWithdrawn || left < motionEffect.quorum()) {
+            return Decision.State.REJECTED;
+        }
+        return motionEffect.passesWith(decision.side(true, roster)) ? decision.state() : Decision.State.OPEN;
     }
 }

@@ -133,6 +133,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
                 enactment.change(),
                 batch.height(),
                 batch.header().level() == FormatLevel.FIRST,
+                batch.header().level() >= FormatLevel.THIRD,
                 followsARecovery,
                 proof));
     }

@@ -8,6 +8,7 @@ import org.tallystick.ledger.codec.Encodable;
  *
  * @param height that of the governance batch that enacted it. A batch judged under this height or a later one is of its epoch
  * @param isOfFirstLevel whether that batch is of format level 1
+ * @param bindsName whether it is of level 3 or later, so that an authority key which it brings in signs its member's name
  * @param followsARecovery true if it was certified after a recovery of group 0, so that its height may be one that was lost
  * @param proof what shows it to somebody who has the roster before it. Null where it was read from the governance log
  */
@@ -15,10 +16,11 @@ public record Amendment(
         SeatChange change,
         long height,
         boolean isOfFirstLevel,
+        boolean bindsName,
         boolean followsARecovery,
         @Nullable Encodable proof) {
     public Amendment(SeatChange change, long height, @Nullable Encodable proof) {
-        this(change, height, false, false, proof);
+        this(change, height, false, true, false, proof);
     }
 
     /** One change has many proofs, as any quorum may certify it. */

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.roster;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -13,6 +14,14 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 
 /** A member's signed word that an app is its own and may use the exchange. */
 public record Credential(AppId app, Signature issuerSignature) implements Encodable {
+    /** From one of the seat's keys. If a change of level 3 brought that in, it signs the member's name too. */
+    public static Credential issue(Roster roster, SigningKey authority, AppId app) {
+        return new Credential(
+                app,
+                authority.sign(messagesOf(authority.verifyingKey(), app, roster).get(0)));
+    }
+
+    /** Without the member's name, which the founding roster fixes for a founding key. */
     public static Credential issue(Digest exchange, SigningKey authority, AppId app) {
         return new Credential(app, authority.sign(SignaturePurpose.CREDENTIAL.message(exchange, app)));
     }
@@ -27,9 +36,9 @@ public record Credential(AppId app, Signature issuerSignature) implements Encoda
         if (app.member() >= roster.members().size()) {
             return false;
         }
-        byte[] message = SignaturePurpose.CREDENTIAL.message(roster.exchange(), app);
         return roster.seatHistory().issuersIn(Math.min(epoch, roster.epoch()), app.member()).stream()
-                .anyMatch(key -> signatures.verifies(key, message, issuerSignature));
+                .anyMatch(key -> messagesOf(key, app, roster).stream()
+                        .anyMatch(message -> signatures.verifies(key, message, issuerSignature)));
     }
 
     /** The authority key that signed it, which may be one whose credentials are void. Null if its seat never had that key. */
@@ -37,11 +46,28 @@ public record Credential(AppId app, Signature issuerSignature) implements Encoda
         if (app.member() >= roster.members().size()) {
             return null;
         }
-        byte[] message = SignaturePurpose.CREDENTIAL.message(roster.exchange(), app);
         return roster.seatHistory().authoritiesOf(app.member()).stream()
-                .filter(key -> key.verifies(message, issuerSignature))
+                .filter(key -> messagesOf(key, app, roster).stream()
+                        .anyMatch(message -> key.verifies(message, issuerSignature)))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /**
+     * What that key may have signed, the better form first. A recovery can lose the change that brought a key in, and its proof stays
+     * valid. If the key comes in again under another name, only the signed name keeps a receipt from bearing either (P10).
+     */
+    private static List<byte[]> messagesOf(VerifyingKey issuer, AppId app, Roster roster) {
+        byte[] bare = SignaturePurpose.CREDENTIAL.message(roster.exchange(), app);
+        return roster.seatHistory()
+                .admissionOf(app.member(), issuer)
+                .filter(Amendment::bindsName)
+                .map(admission -> admission.change().holder().name())
+                .map(name -> List.of(
+                        SignaturePurpose.CREDENTIAL.message(
+                                roster.exchange(), out -> out.put(app).string(name)),
+                        bare))
+                .orElse(List.of(bare));
     }
 
     public static Credential read(ByteReader in) {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -208,11 +209,16 @@ public final class SeatHistory {
     public int firstEpochOf(int member, VerifyingKey authority) {
         return founders.get(member).authority().equals(authority)
                 ? 0
-                : seats.get(member).holders.stream()
-                        .filter(change -> change.holder().authority().equals(authority))
-                        .findFirst()
-                        .orElseThrow()
-                        .epoch();
+                : admissionOf(member, authority).orElseThrow().change().epoch();
+    }
+
+    /** The change that gave the seat this authority key. Empty for its founding key, and for one that it never had. */
+    Optional<Amendment> admissionOf(int member, VerifyingKey authority) {
+        return seats.get(member).holders.stream()
+                .filter(change -> change.holder().authority().equals(authority))
+                .findFirst()
+                .filter(change -> !founders.get(member).authority().equals(authority))
+                .map(change -> amendments.get(change.epoch() - 1));
     }
 
     private List<VerifyingKey> authorities(int member, int epoch, boolean takesAll) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.FormatLevel;
@@ -59,15 +58,29 @@ class ThirdLevelTest {
     }
 
     @Test
-    @KnownBug("CORE-803")
     void aReplacementThatWasApprovedAndThenRejectedByAllHoldsUpNoGroup() {
-        log.level = FormatLevel.THIRD;
         var newcomer = new Member("newcomer", SigningKey.generate(log.random).verifyingKey());
         Motion motion = log.propose(1, new ChangeSeat(changeOfSeatZero(newcomer, log.newNode())));
         List.of(2, 3).forEach(member -> log.log(member, log.vote(motion, member, true)));
         List.of(0, 1, 2, 3).forEach(member -> log.log(member, log.vote(motion, member, false)));
 
         assertThat(hasEffect(charterOf(log.newGroup()))).isTrue();
+    }
+
+    @Test
+    void anApprovedChangeIsOpenAgainOnlyOnceItHasLostItsQuorum() {
+        Motion motion = log.propose(
+                0,
+                new ChangeSeat(changeOfSeatZero(log.catalog.roster().members().get(0), log.newNode())));
+        List.of(1, 2).forEach(member -> log.log(member, log.vote(motion, member, true)));
+
+        assertThat(stateAfter(motion, 2, false)).isEqualTo(isMended ? Decision.State.OPEN : Decision.State.APPROVED);
+        assertThat(stateAfter(motion, 3, true)).isEqualTo(Decision.State.APPROVED);
+    }
+
+    private Decision.State stateAfter(Motion motion, int member, boolean approves) {
+        log.log(member, log.vote(motion, member, approves));
+        return log.catalog.decisions().on(motion.digest()).orElseThrow().state();
     }
 
     /** CORE-201. */

@@ -30,7 +30,8 @@ class SeatHistoryTest {
     private static Roster with(Roster roster, int member, NodeEntry node, int level) {
         var change = new SeatChange(
                 roster.epoch() + 1, member, roster.members().get(member), true, List.of(new SeatChange.Node(0, node)));
-        return roster.with(new Amendment(change, roster.epoch() + 1, level == FormatLevel.FIRST, false, null));
+        return roster.with(new Amendment(
+                change, roster.epoch() + 1, level == FormatLevel.FIRST, level >= FormatLevel.THIRD, false, null));
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.Map;
  */
 record ProvenChange(
         int epoch,
+        int level,
         int member,
         RosterKeys.Holder holder,
         boolean keepsCredentials,
@@ -62,7 +63,8 @@ record ProvenChange(
         }
         checkApprovals(enactment, WireOutput.hash(10, enactment.since(motionStart)), roster, signatures);
         boolean followsARecovery = certificate.view() >= FIRST_VIEW_AFTER_A_RECOVERY;
-        return new ProvenChange(epoch, member, holder, keepsCredentials, nodeKeys, header.height(), followsARecovery);
+        return new ProvenChange(
+                epoch, header.level(), member, holder, keepsCredentials, nodeKeys, header.height(), followsARecovery);
     }
 
     private static byte[] readOnlyRecord(WireInput in, ReceiptHeader header) throws InvalidReceiptException {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 /** The header of a batch, and its chain hash. */
 record ReceiptHeader(
         int group,
+        int level,
         int epoch,
         int partition,
         long height,
@@ -20,7 +21,8 @@ record ReceiptHeader(
         int start = in.position();
         return new ReceiptHeader(
                 in.u16(),
-                readEpoch(in),
+                readLevel(in),
+                in.u8() << 16 | in.u16(),
                 in.u32(),
                 in.u64(),
                 in.u64(),
@@ -33,13 +35,13 @@ record ReceiptHeader(
                 WireOutput.hash(2, in.since(start)));
     }
 
-    /** Its top byte is the format level, where level 1 is written as 0. */
-    private static int readEpoch(WireInput in) throws InvalidReceiptException {
+    /** Level 1 is written as 0. */
+    private static int readLevel(WireInput in) throws InvalidReceiptException {
         int level = in.u8();
         if (level != 0 && level != 2 && level != 3) {
             throw new InvalidReceiptException("a batch is of a format level that the checker cannot read");
         }
-        return in.u8() << 16 | in.u16();
+        return level;
     }
 
     boolean follows(ReceiptHeader previous) {

@@ -106,6 +106,17 @@ record RosterKeys(byte[] exchange, List<Holder> founders, List<List<byte[]>> gro
         return issuers;
     }
 
+    /** True if a change of level 3 or later brought this key in, so that it may sign its member's name into credentials. */
+    boolean signsItsName(int member, byte[] issuer) {
+        for (ProvenChange change : changesOf(member, epoch())) {
+            if (Arrays.equals(change.holder().authority(), issuer)) {
+                return change.level() >= 3
+                        && !Arrays.equals(founders.get(member).authority(), issuer);
+            }
+        }
+        return false;
+    }
+
     /** Every signing key that a node has had, oldest first. */
     List<NodeKey> nodeKeys(int group, int member, byte[] firstKey) {
         var keys = new ArrayList<>(List.of(new NodeKey(firstKey, 0, Integer.MAX_VALUE)));

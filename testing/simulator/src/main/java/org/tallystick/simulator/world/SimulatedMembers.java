@@ -154,6 +154,6 @@ public final class SimulatedMembers {
     public App app(int member, String name) {
         var keys = PrivateKeys.generate(new Dice(31L * name.hashCode() + member));
         var app = new AppId(member, name, keys.publicKeys());
-        return new App(Credential.issue(roster.exchange(), authorities.get(member), app), keys);
+        return new App(Credential.issue(roster, authorities.get(member), app), keys);
     }
 }
