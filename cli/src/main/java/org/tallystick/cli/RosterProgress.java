@@ -53,7 +53,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
     }
 
     private boolean hasNewKeys(int group) {
-        return IntStream.range(0, roster.members().size()).anyMatch(member -> roster.keyEpoch(group, member) > 0);
+        return roster.keyEpoch(group) > 0;
     }
 
     private boolean isDone(MemberStatus node) {

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.recovery;
 
 import static org.tallystick.ledger.proof.InvalidProofException.check;
+import static org.tallystick.ledger.proof.InvalidProofException.isConclusive;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -235,17 +235,10 @@ public final class RecoveryPlanner {
     /** The roster as it was before the group's node keys next changed after these bases were worked out. */
     public static Roster rosterBehind(RecoveryBases bases, Roster latest, int group) {
         Roster then = latest;
-        while (then.epoch() > 0 && keyEpochOf(then, group) > bases.keyEpoch()) {
+        while (then.epoch() > 0 && then.keyEpoch(group) > bases.keyEpoch()) {
             then = then.asOf(then.epoch() - 1);
         }
         return then;
-    }
-
-    private static int keyEpochOf(Roster roster, int group) {
-        return IntStream.range(0, roster.members().size())
-                .map(member -> roster.keyEpoch(group, member))
-                .max()
-                .orElseThrow();
     }
 
     static Verifier verifierFor(Roster roster, int group) {
@@ -286,15 +279,8 @@ public final class RecoveryPlanner {
     }
 
     private void addPlacement(@Nullable PlacementProof proof) throws InvalidProofException {
-        try {
-            if (proof != null && group == GroupTree.ROOT) {
-                proof.verify(verifier);
-                placements.add(proof);
-            }
-        } catch (InvalidProofException e) {
-            if (!e.isOutdated()) {
-                throw e;
-            }
+        if (proof != null && group == GroupTree.ROOT && isConclusive(() -> proof.verify(verifier))) {
+            placements.add(proof);
         }
     }
 
@@ -496,7 +482,7 @@ public final class RecoveryPlanner {
         long lostHeight = group == GroupTree.ROOT && namedHeight > governance.leaf.height() ? namedHeight : 0;
         var unsettled = new TreeSet<Long>();
         var kept = new RecoveryBases(
-                number, bases, earlier.behind(bases, unsettled::add), lostHeight, keyEpochOf(roster, group));
+                number, bases, earlier.behind(bases, unsettled::add), lostHeight, roster.keyEpoch(group));
         requireNoLostHeadPassesAsKept(kept);
         var plan = new RecoveryPlan(
                 group,

@@ -22,15 +22,7 @@ import org.tallystick.ledger.proof.Verifier;
 public record SuppliedRange(@Nullable LogStart start, CertifiedRange range) implements Encodable {
     /** Throws if it is false. Returns false if only retired keys vouch for it, as for much of an old backup. */
     boolean isProven(Verifier verifier, int group) throws InvalidProofException {
-        try {
-            verify(verifier, group);
-            return true;
-        } catch (InvalidProofException e) {
-            if (!e.isOutdated()) {
-                throw e;
-            }
-            return false;
-        }
+        return InvalidProofException.isConclusive(() -> verify(verifier, group));
     }
 
     private void verify(Verifier verifier, int group) throws InvalidProofException {

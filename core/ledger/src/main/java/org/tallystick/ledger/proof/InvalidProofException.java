@@ -58,4 +58,21 @@ public final class InvalidProofException extends Exception {
             throw new InvalidProofException(problem);
         }
     }
+
+    public interface Verification {
+        void run() throws InvalidProofException;
+    }
+
+    /** Throws if the proof is false. Returns false if only retired keys vouch for it. */
+    public static boolean isConclusive(Verification verification) throws InvalidProofException {
+        try {
+            verification.run();
+            return true;
+        } catch (InvalidProofException e) {
+            if (!e.isOutdated()) {
+                throw e;
+            }
+            return false;
+        }
+    }
 }

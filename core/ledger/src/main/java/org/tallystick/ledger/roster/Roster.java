@@ -226,6 +226,14 @@ public final class Roster {
         return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).from();
     }
 
+    /** The last epoch that brought a new node key into the group. */
+    public int keyEpoch(int group) {
+        return IntStream.range(0, members().size())
+                .map(member -> keyEpoch(group, member))
+                .max()
+                .orElseThrow();
+    }
+
     /** The {@link KeyPeriod#number} of the node's present key. */
     public int keyNumber(int group, int member) {
         return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).number();

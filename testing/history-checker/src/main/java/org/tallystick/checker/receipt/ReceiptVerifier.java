@@ -100,7 +100,9 @@ public final class ReceiptVerifier {
         int recordsBefore = in.u32();
         TreePath inBatch = TreePath.read(in);
         ReceiptHeader header = certificates.readCertifiedHeader(in, added);
-require(isIssued(roster, member, header.epoch(), credential, issued), "the publisher's credential is not from its member");
+        require(
+                isIssued(roster, member, header.epoch(), credential, issued),
+                "the publisher's credential is not from its member");
         byte[] slicesRoot = inBatch.rootAbove(
                 new WireOutput().u32(recordsBefore).raw(sliceDigest).bytes());
         require(
@@ -126,10 +128,15 @@ require(isIssued(roster, member, header.epoch(), credential, issued), "the publi
                 Fingerprint.of(header.hash()));
     }
 
-private boolean isIssued(RosterKeys roster, int member, int epoch, byte[] credential, byte[] signature) {
-byte[] named = new WireOutput().raw(credential).text(roster.holder(member, epoch).name()).bytes();
-return roster.issuers(member, epoch).stream().anyMatch(key -> signatureChecker.verify(key, credential, signature) || (roster.signsItsName(member, key) && signatureChecker.verify(key, named, signature)));
-}
+    private boolean isIssued(RosterKeys roster, int member, int epoch, byte[] credential, byte[] signature) {
+        byte[] named = new WireOutput()
+                .raw(credential)
+                .text(roster.holder(member, epoch).name())
+                .bytes();
+        return roster.issuers(member, epoch).stream()
+                .anyMatch(key -> signatureChecker.verify(key, credential, signature)
+                        || (roster.signsItsName(member, key) && signatureChecker.verify(key, named, signature)));
+    }
 
     private void checkAuthorship(WireInput in, byte[] appKey, byte[] sliceHeader) throws InvalidReceiptException {
         TreePath inRequest = TreePath.read(in);
