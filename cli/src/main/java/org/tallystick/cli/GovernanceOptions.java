@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import java.util.function.BiFunction;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -118,8 +119,20 @@ final class GovernanceOptions {
 
     /** Prints what the members show, and then fails unless a quorum has confirmed it. */
     <T> void show(Function<Catalog, T> reader, Consumer<T> printer) {
+        print(source -> source.query(reader), printer);
+    }
+
+    /** The same, for a reader that needs the date too. */
+    <T> void showDated(BiFunction<Catalog, Long, T> reader, Consumer<T> printer) {
+        print(source -> {
+            long dateMillis = source.dateMillis();
+            return source.query(catalog -> reader.apply(catalog, dateMillis));
+        }, printer);
+    }
+
+    private <T> void print(Function<GovernanceSource, QueryResult<T>> query, Consumer<T> printer) {
         try (GovernanceSource source = open()) {
-            QueryResult<T> result = source.query(reader);
+            QueryResult<T> result = query.apply(source);
             printer.accept(result.value());
             GovernanceSource.failIfInDoubt(result.possiblyStale());
         }

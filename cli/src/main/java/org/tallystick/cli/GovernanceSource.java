@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import org.tallystick.ledger.roster.GroupTree;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
@@ -8,6 +10,8 @@ import org.tallystick.ledger.governance.Catalog;
 
 /** The verified governance log. */
 sealed interface GovernanceSource extends AutoCloseable {
+    String DOUBT = "Too few members answered to be sure that there are no newer decisions.";
+
     /** The function must not keep the catalog. */
     <T> QueryResult<T> query(Function<Catalog, T> reader);
 
@@ -17,13 +21,28 @@ sealed interface GovernanceSource extends AutoCloseable {
 
     Governance online();
 
+    /** By the members' clocks, if a quorum can be asked. */
+    long dateMillis();
+
     @Override
     void close();
 
     record Online(TallyClient client) implements GovernanceSource {
         @Override
         public <T> QueryResult<T> query(Function<Catalog, T> reader) {
-            return client.governance().read(reader).join();
+            QueryResult<CompletableFuture<T>> result = client.governance()
+                    .read(catalog -> CompletableFuture.completedFuture(catalog).thenApply(reader))
+                    .join();
+            CompletableFuture<T> value = result.value();
+            if (result.possiblyStale() && value.isCompletedExceptionally() && value.exceptionNow() instanceof CommandException denial) {
+                throw new CommandException(denial.getMessage() + " " + DOUBT);
+            }
+            return new QueryResult<>(value.join(), result.possiblyStale());
+        }
+
+        @Override
+        public long dateMillis() {
+            return client.governance().clock(GroupTree.ROOT).join().value().millis();
         }
 
         @Override
@@ -51,6 +70,11 @@ sealed interface GovernanceSource extends AutoCloseable {
         }
 
         @Override
+        public long dateMillis() {
+            return System.currentTimeMillis();
+        }
+
+        @Override
         public void close() {}
     }
 
@@ -58,14 +82,14 @@ sealed interface GovernanceSource extends AutoCloseable {
     static void failIfInDoubt(boolean isPossiblyStale) {
         if (isPossiblyStale) {
             throw new CommandException(
-                    "Too few members answered to be sure that there are no newer decisions. Check `tally status`, then try again.");
+                    DOUBT + " Check `tally status`, then try again.");
         }
     }
 
     /** For a command whose next step the nodes will judge by their own log. */
     static <T> T valueOf(QueryResult<T> result) {
         if (result.possiblyStale()) {
-            System.err.println("Too few members answered to be sure that there are no newer decisions.");
+            System.err.println(DOUBT);
         }
         return result.value();
     }

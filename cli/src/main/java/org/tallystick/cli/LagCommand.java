@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import org.tallystick.ledger.roster.GroupTree;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ final class LagCommand implements Runnable {
             defaultValue = "25h",
             description =
                     "Find the groups that have been in use since this time, or this long ago, such as 7d. Default: 25h. Less is quicker.")
-    private @Nullable Long sinceMillis;
+    private TimeConverter.@Nullable Moment since;
 
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
@@ -39,7 +40,7 @@ final class LagCommand implements Runnable {
         try (TallyClient client = profile.connect()) {
             lags =
                     client
-                            .lags(Duration.ofMillis(System.currentTimeMillis() - Objects.requireNonNull(sinceMillis)))
+                            .lags(Objects.requireNonNull(since).age(client, GroupTree.ROOT))
                             .stream()
                             .filter(lag -> group == null || lag.group().equals(group))
                             .toList();

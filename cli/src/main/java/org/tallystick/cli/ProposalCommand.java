@@ -37,13 +37,13 @@ final class ProposalCommand {
             @Option(names = "--open", description = "Only those that await votes, or `roster enact`.")
                     boolean isOnlyOpen,
             @Mixin GovernanceOptions governance) {
-        governance.show(catalog -> tableOf(catalog, isOnlyOpen), Table::print);
+        governance.showDated((catalog, dateMillis) -> tableOf(catalog, dateMillis, isOnlyOpen), Table::print);
     }
 
-    private static Table tableOf(Catalog catalog, boolean isOnlyOpen) {
+    private static Table tableOf(Catalog catalog, long dateMillis, boolean isOnlyOpen) {
         var table = new Table("NUMBER", "STATE", "PROPOSER", "FOR", "AGAINST", "CHANGES");
         for (Decision decision : catalog.decisions().all()) {
-            Decision.State state = ProposalText.stateOf(decision);
+            Decision.State state = decision.stateAt(dateMillis);
             if (!isOnlyOpen || state.isPending()) {
                 long approvals = decision.countedVotes().stream()
                         .filter(counted -> counted.vote().approves())
@@ -72,8 +72,8 @@ final class ProposalCommand {
 
     @Command(description = "Show what a proposal changes, and who has voted.")
     void show(@Parameters(paramLabel = "NUMBER") int number, @Mixin GovernanceOptions governance) {
-        governance.<String>show(
-                catalog -> ProposalText.describe(ProposalText.numbered(number, catalog), catalog), System.out::print);
+        governance.<String>showDated(
+                (catalog, dateMillis) -> ProposalText.describe(ProposalText.numbered(number, catalog), catalog, dateMillis), System.out::print);
     }
 
     @Command(
@@ -125,7 +125,7 @@ final class ProposalCommand {
         }
         if (copy != null) {
             GovernanceLogFile.Verdict verdict = GovernanceLogFile.verify(copy, governance.roster());
-            print(verdict.audit());
+            print(verdict.audit(), System.currentTimeMillis());
             if (!verdict.isConclusive()) {
                 System.out.println(VerdictText.RETIRED_KEYS);
             }
@@ -138,15 +138,15 @@ final class ProposalCommand {
                 if (out != null && !history.possiblyStale()) {
                     GovernanceLogFile.write(out, client.roster(), history.value());
                 }
-                print(audit);
+                print(audit, new GovernanceSource.Online(client).dateMillis());
                 GovernanceSource.failIfInDoubt(history.possiblyStale());
             }
         }
     }
 
-    private static void print(GovernanceAudit audit) {
+    private static void print(GovernanceAudit audit, long dateMillis) {
         Catalog catalog = audit.catalog();
-        tableOf(catalog, false).print();
+        tableOf(catalog, dateMillis, false).print();
         System.out.println();
         audit.ignored().stream()
                 .limit(IGNORED_RECORDS_SHOWN)

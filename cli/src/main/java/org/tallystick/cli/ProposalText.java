@@ -21,18 +21,14 @@ final class ProposalText {
                         "There is no proposal " + number + ". `tally proposal list` shows them all."));
     }
 
-    static Decision.State stateOf(Decision decision) {
-        return decision.stateAt(System.currentTimeMillis());
-    }
-
     static String label(Decision.State state) {
         return state.name().toLowerCase(Locale.ROOT);
     }
 
     /** An open proposal is compared with how things stand now, and a closed one with how they stood. */
-    static String describe(Decision decision, Catalog catalog) {
+    static String describe(Decision decision, Catalog catalog, long dateMillis) {
         Motion motion = decision.motion();
-        Decision.State state = stateOf(decision);
+        Decision.State state = decision.stateAt(dateMillis);
         var text = new StringBuilder(
                 "Proposal " + decision.number() + " by " + decision.proposer() + ": " + label(state) + "\n");
         text.append("Fingerprint: ").append(motion.digest()).append('\n');

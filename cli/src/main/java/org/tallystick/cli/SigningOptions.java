@@ -53,13 +53,14 @@ final class SigningOptions {
     void propose(String reason, long validMillis, Request request) {
         SigningKey authority = governance.authority();
         try (GovernanceSource source = governance.open()) {
+            long dateMillis = source.dateMillis();
             OpenMotion signed = source.read(catalog -> {
                 int member = governance.memberIn(catalog.roster());
                 List<Change> changes = request.changes(catalog, catalog.roster().memberName(member));
                 var motion = new Motion(
                         member,
                         new SecureRandom().nextLong(),
-                        System.currentTimeMillis() + validMillis,
+                        dateMillis + validMillis,
                         reason,
                         changes);
                 MotionEffect effect = MotionEffect.of(changes, catalog);
@@ -79,6 +80,7 @@ final class SigningOptions {
     void vote(int number, boolean approves) {
         SigningKey authority = governance.authority();
         try (GovernanceSource source = governance.open()) {
+            long dateMillis = source.dateMillis();
             MotionVote signed = source.read(catalog -> {
                 Decision decision = ProposalText.numbered(number, catalog);
                 if (!approves && decision.motion().changes().getFirst() instanceof ChangeSeat) {
@@ -86,7 +88,7 @@ final class SigningOptions {
                             "Note: if you have approved this change of the roster, that signature can still help to enact it until 3 s after this rejection is in the log.");
                 }
                 if (out != null) {
-                    System.out.print(ProposalText.describe(decision, catalog));
+                    System.out.print(ProposalText.describe(decision, catalog, dateMillis));
                 }
                 return MotionVote.sign(
                         catalog.roster().exchange(),
@@ -141,8 +143,9 @@ final class SigningOptions {
     }
 
     static void report(Decision decision, GovernanceSource source) {
+        long dateMillis = source.dateMillis();
         String text = source.read(catalog -> ProposalText.describe(
-                catalog.decisions().numbered(decision.number()).orElse(decision), catalog));
+                catalog.decisions().numbered(decision.number()).orElse(decision), catalog, dateMillis));
         System.out.print(text);
 
         if (decision.state() == Decision.State.FAILED || decision.state() == Decision.State.EXPIRED) {

@@ -54,7 +54,7 @@ final class SubscribeCommand implements Callable<Integer> {
             paramLabel = "TIME",
             converter = TimeConverter.class,
             description = "Start at this certified time, such as 2027-01-31T09:00:00Z, or this long ago, such as 15m.")
-    private @Nullable Long sinceMillis;
+    private TimeConverter.@Nullable Moment since;
 
     // Off by default, because expired messages cannot be had again, and what follows them still can. Turn it on in a
     // script that must not go on past a missed message. See journal/bugs/subscribe-exits-0-after-a-gap.md.
@@ -120,11 +120,10 @@ final class SubscribeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Start start = start();
+        checkOptions();
         try (TallyClient client = profile.connect();
-                MessageFeed feed = open(client, start)) {
-
-            if (start == Start.Landmark.END) {
+                MessageFeed feed = open(client)) {
+            if (!fromBeginning && offset == null && since == null) {
                 System.err.println("Waiting for new messages in " + topicName + ".");
             }
             print(feed);
@@ -148,8 +147,9 @@ final class SubscribeCommand implements Callable<Integer> {
     }
 
     /** If it fails, closing the client is enough. */
-    private MessageFeed open(TallyClient client, Start start) {
+    private MessageFeed open(TallyClient client) {
         Topic topic = TopicArguments.find(client, topicName, partition);
+        Start start = start(client, topic);
         if (fromBeginning && !hasGroupBegun(client)) {
             for (int index = 0; index < topic.partitionCount(); index++) {
                 var name = new TopicPartition(topicName, index);
@@ -189,11 +189,11 @@ final class SubscribeCommand implements Callable<Integer> {
         }
     }
 
-    private Start start() {
+    private void checkOptions() {
         if (max < 0 || (offset != null && offset >>> 61 != 0)) {
             throw new CommandException("--max and --offset count from 0.");
         }
-        if (Collections.frequency(List.of(fromBeginning, offset != null, sinceMillis != null), true) > 1) {
+        if (Collections.frequency(List.of(fromBeginning, offset != null, since != null), true) > 1) {
             throw new CommandException("Give only one of --from-beginning, --offset and --since.");
         }
         if (isRaw && json) {
@@ -208,8 +208,11 @@ final class SubscribeCommand implements Callable<Integer> {
         if (group != null && group.length() > MAX_GROUP_CHARACTERS) {
             throw new CommandException("A group's name may have at most " + MAX_GROUP_CHARACTERS + " characters.");
         }
-        if (sinceMillis != null) {
-            return Start.time(sinceMillis);
+    }
+
+    private Start start(TallyClient client, Topic topic) {
+        if (since != null) {
+            return Start.time(since.dateMillis(client, topic.groupOf(partition == null ? 0 : partition)));
         }
         if (offset != null) {
             return Start.offset(offset);

@@ -30,7 +30,8 @@ final class TestMessage {
 
     /** Returns the topic's name once the group has acknowledged the message. The first use creates the topic. */
     static String publish(TallyClient client, String member, int group, Duration timeout) {
-        long expiry = (System.currentTimeMillis() / ID_PERIOD_MILLIS + 2) * ID_PERIOD_MILLIS;
+        long dateMillis = client.governance().clock(group).join().value().millis();
+        long expiry = (dateMillis / ID_PERIOD_MILLIS + 2) * ID_PERIOD_MILLIS;
         Publisher publisher =
                 client.newPublisher(PublisherOptions.DEFAULT.withId(0, expiry).withDeliveryTimeout(timeout));
         // An added group takes a new topic, so that each group has the partition with its place in the list.

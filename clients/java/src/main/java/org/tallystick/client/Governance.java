@@ -1,5 +1,8 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.roster.GroupTree;
+import java.util.Objects;
+import java.time.Clock;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +55,16 @@ public final class Governance {
         return client.call(() -> driver.engine.admin().read(reader));
     }
 
+    /**
+     * The date by which one group's nodes certify, whatever this machine's clock says. If no quorum of them answers, it is this machine's
+     * clock, marked as possibly stale.
+     */
+    public CompletableFuture<QueryResult<Clock>> clock(int group) {
+        Objects.checkIndex(group, client.roster().groups().size());
+        return client.call(() -> driver.engine.admin().clockLeadMillis(group))
+                .thenApply(lead -> new QueryResult<>(Clock.offset(Clock.systemUTC(), Duration.ofMillis(lead.orElse(0L))), lead.isEmpty()));
+    }
+
     /** The whole log with its certificates, for {@link org.tallystick.ledger.governance.GovernanceAudit}. The client keeps it in memory from then on. */
     public CompletableFuture<QueryResult<List<CertifiedRange>>> history() {
         return client.call(() -> driver.engine.admin().history());
@@ -65,17 +78,16 @@ public final class Governance {
     public CompletableFuture<Decision> propose(
             SigningKey authority, String reason, Duration validity, List<Change> changes) {
         long nonce = new SecureRandom().nextLong();
-        long expiresAtMillis = System.currentTimeMillis() + validity.toMillis();
         return read(Catalog::roster)
-                .thenCompose(roster -> submit(OpenMotion.sign(
+                .thenCombine(clock(GroupTree.ROOT), (roster, clock) -> OpenMotion.sign(
                         roster.value().exchange(),
                         authority,
                         new Motion(
                                 memberOf(authority, roster.value()),
                                 nonce,
-                                expiresAtMillis,
+                                clock.value().millis() + validity.toMillis(),
                                 reason,
-                                CreateTopic.withOwners(changes, roster.value())))));
+                                CreateTopic.withOwners(changes, roster.value())))).thenCompose(this::submit);
     }
 
     /** @param motion the {@link Motion#digest} of what the member has looked at */

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.roster.GroupTree;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -320,7 +321,8 @@ public final class TallyClient implements AutoCloseable {
         if (!mayBlock()) {
             throw new IllegalStateException("A client's own thread must not wait for it");
         }
-        return new LagSurvey(this).since(System.currentTimeMillis() - usedWithin.toMillis());
+        long nowMillis = governance().clock(GroupTree.ROOT).join().value().millis();
+        return new LagSurvey(this).since(nowMillis - usedWithin.toMillis());
     }
 
     AppId app() {

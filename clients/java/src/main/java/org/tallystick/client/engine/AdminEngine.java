@@ -78,6 +78,12 @@ public final class AdminEngine {
         this.decisionSpread = new DecisionSpread(scheduler, routes, governance);
     }
 
+    public CompletableFuture<Optional<Long>> clockLeadMillis(int group) {
+        var lead = new CompletableFuture<Optional<Long>>();
+        routes.clocks.askForLeadMillis(routes.main(group), lead::complete);
+        return lead;
+    }
+
     public DecisionSpread decisionSpread() {
         return decisionSpread;
     }

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import java.util.function.Consumer;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -76,6 +77,19 @@ public final class MemberClocks {
                         }
                     });
         });
+    }
+
+    /** Calls back with how far a quorum's date is ahead of this machine's, or with nothing if too few answer. */
+    public void askForLeadMillis(Route route, Consumer<Optional<Long>> then) {
+        Runnable tell = () -> then.accept(recentTime().map(time -> {
+            long own = scheduler.wallMillis() - monotonicMillis();
+            return Math.max(time.earliestMillis(), Math.min(time.latestMillis(), own)) - own;
+        }));
+        if (recentTime().isPresent()) {
+            tell.run();
+        } else {
+            askAQuorum(route, tell);
+        }
     }
 
     /** Takes the dates of relayed standings, whoever has asked for those. */

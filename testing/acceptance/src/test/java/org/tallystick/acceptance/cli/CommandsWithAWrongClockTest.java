@@ -1,0 +1,93 @@
+package org.tallystick.acceptance.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.faults.NodeInThisJvm;
+import org.tallystick.node.local.LocalExchange;
+
+/** Three of four members are up, with true clocks. Only the command's own is wrong. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(300)
+class CommandsWithAWrongClockTest {
+    private static final String PROFILE = " --profile exchange/client.profile";
+
+    private Path folder;
+    private LocalExchange exchange;
+
+    @BeforeAll
+    void start(@TempDir Path temporary) {
+        folder = temporary;
+        String source = TallyProcess.ROOT.resolve("testing/promise-check/src/machine.c").toString();
+        TallyProcess.start(folder, Map.of(), List.of("gcc", "-shared", "-fPIC", "-o", "machine.so", source, "-ldl"))
+                .finish()
+                .succeeded();
+        exchange = LocalExchange.start(folder.resolve("exchange"), 4, NodeInThisJvm::new);
+        exchange.node(3).stop();
+        tally("topic create orders --partitions 1").finish().succeeded();
+        tally("publish orders").type("first\nsecond\n").finish().succeeded();
+    }
+
+    @AfterAll
+    void stop() {
+        exchange.close();
+    }
+
+    @Test
+    void anOpenProposalIsListed() throws IOException {
+        tally("propose delete-topic orders --valid-for 1h --authority " + exchange.folder().authorityFile(1))
+                .finish()
+                .succeeded();
+
+        assertThat(offBy(Duration.ofHours(2), "proposal list --open")).contains("delete topic");
+    }
+
+    @Test
+    void aGroupThatHasJustSavedIsFound() throws IOException {
+        tally("subscribe orders --from-beginning --group clerks --max 1").finish().succeeded();
+
+        assertThat(offBy(Duration.ofDays(2), "lag")).contains("clerks");
+    }
+
+    @Test
+    void recentMessagesAreRead() throws IOException {
+        assertThat(offBy(Duration.ofHours(2), "subscribe orders --since 1h --max 2 --idle 30")).contains("first");
+    }
+
+    @Test
+    void aRevocationTakesEffect() throws IOException {
+        assertThat(offBy(Duration.ofDays(-20), "credential revoke stolen --authority " + exchange.folder().authorityFile(0)))
+                .contains("enacted");
+    }
+
+    @Test
+    void theTestMessageOfStatusIsLogged() throws IOException {
+        assertThat(offBy(Duration.ofMinutes(-25), "status")).contains("no answer");
+    }
+
+    private TallyProcess tally(String arguments) {
+        return TallyProcess.tally(folder, Map.of(), arguments + PROFILE);
+    }
+
+    /** The command must succeed. */
+    private String offBy(Duration error, String arguments) throws IOException {
+        Path settings = Files.write(
+                Files.createTempFile(folder, "machine", ""),
+                ByteBuffer.allocate(16).order(ByteOrder.nativeOrder()).putLong(error.toSeconds()).array());
+        var environment = Map.of("LD_PRELOAD", folder.resolve("machine.so").toString(), "MACHINE_FILE", settings.toString());
+        return TallyProcess.launcher(folder, environment, arguments + PROFILE).finish().succeeded().out();
+    }
+}
