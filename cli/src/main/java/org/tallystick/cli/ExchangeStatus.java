@@ -1,5 +1,6 @@
 package org.tallystick.cli;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -54,16 +55,21 @@ final class ExchangeStatus {
 
     private List<String> ownRemarksOf(MemberStatus node) {
         NodeStatus status = node.status();
-        return status == null
-                ? List.of()
-                : MaintenanceText.remarks(status, vouchedRecovery(node.group()), vouchedRecovery(GroupTree.ROOT));
+        if (status == null) {
+            return List.of();
+        }
+        var remarks = new ArrayList<>(MaintenanceText.remarks(status, vouchedRecovery(node.group()), vouchedRecovery(GroupTree.ROOT)));
+        if (healthOf(node.group()).hasAStrayClock(status)) {
+            remarks.add("cannot vote with the others, because its clock is far from theirs.");
+        }
+        return remarks;
     }
 
     /** A charge that the liars alone could make does not count, or they could bury the nodes that are unwell under all the others. */
     boolean isWell(MemberStatus node) {
         NodeStatus status = node.status();
         return status != null
-                && GroupHealth.votes(status)
+                && healthOf(node.group()).countsOn(status)
                 && status.longestWaitMillis() < GroupHealth.HALTED_MILLIS
                 && ownRemarksOf(node).isEmpty()
                 && !opinionsOf(node).areAgainstIt();

@@ -130,7 +130,7 @@ final class StatusTables {
                     address,
                     MaintenanceText.standing(status),
                     conduct,
-                    !GroupHealth.votes(status) ? "NO" : status.hasSteppedDown() ? "SLOWLY" : "yes",
+                    !exchange.healthOf(node.group()).countsOn(status) ? "NO" : status.hasSteppedDown() ? "SLOWLY" : "yes",
                     status.longestWaitMillis() / 1000 + " s",
                     status.counters().getOrDefault("rebuild.batches-behind", 0L),
                     peers + "/" + (roster.members().size() - 1),

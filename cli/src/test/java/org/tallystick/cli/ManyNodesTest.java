@@ -1,5 +1,7 @@
 package org.tallystick.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -100,6 +102,25 @@ class ManyNodesTest {
             boolean isDown = (member == 2 && group >= 10) || (member == 5 && group == 77);
             return isDown ? Map.of() : Map.of("peers.messages-rejected.1", member == 6 ? 1L : 0L);
         }));
+
+        List<String> lines = summaryOf(exchange);
+
+        assertThat(lines).hasSizeLessThan(55);
+        assertThat(lines.get(2)).as("accused by one").matches("member-1 +140 +140 +0 .*");
+        assertThat(lines.get(3)).matches("member-2 +140 +10 +130 .* 10-139");
+        assertThat(lines.subList(10, 12)).allMatch(line -> line.matches("member-[25] +77 .*"));
+        assertThat(lines.getLast()).contains("20 of the 131");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"clock.millis", "disk.refusing"})
+    void aNodeWithAWrongClockOrAFullDiskIsNotShownAsVoting(String counter) {
+        var exchange = new ExchangeStatus(ROSTER, nodes((group, member) -> group == 3 && member == 2 ? Map.of(counter, 120_000L) : rate(0)));
+
+        assertThat(summaryOf(exchange)).anyMatch(line -> line.matches("member-2 +3 .* NO .*"));
+    }
+
+    private static List<String> summaryOf(ExchangeStatus exchange) {
         var printed = new ByteArrayOutputStream();
         PrintStream out = System.out;
         try {
@@ -109,11 +130,6 @@ class ManyNodesTest {
             System.setOut(out);
         }
 
-        List<String> lines = printed.toString(StandardCharsets.UTF_8).lines().toList();
-        assertThat(lines).hasSizeLessThan(55);
-        assertThat(lines.get(2)).as("accused by one").matches("member-1 +140 +140 +0 .*");
-        assertThat(lines.get(3)).matches("member-2 +140 +10 +130 .* 10-139");
-        assertThat(lines.subList(10, 12)).allMatch(line -> line.matches("member-[25] +77 .*"));
-        assertThat(lines.getLast()).contains("20 of the 131");
+        return printed.toString(StandardCharsets.UTF_8).lines().toList();
     }
 }

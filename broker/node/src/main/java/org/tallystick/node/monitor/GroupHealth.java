@@ -129,8 +129,17 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                 .count();
     }
 
+    /** Whether the others can count on that node: it votes, has room, and agrees with most of them on the time. */
+    public boolean countsOn(NodeStatus node) {
+        return voters().contains(node);
+    }
+
+    public boolean hasAStrayClock(NodeStatus node) {
+        return able().contains(node) && !countsOn(node);
+    }
+
     /** By its own word. */
-    public static boolean votes(NodeStatus node) {
+    static boolean votes(NodeStatus node) {
         return (node.standing() == Standing.CURRENT || node.hasSteppedDown())
                 && node.abstaining() == 0
                 && !isDiskHung(node)
