@@ -54,6 +54,7 @@ public final class Auditor {
     private final Supplier<Roster> rosters;
     private final MemberQueries memberQueries;
     private final LongSupplier nanoClock;
+    private final long beganAtNanos = System.nanoTime();
     private final @Nullable Integer onlyMember;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
     private final ProofCache proofs = new ProofCache(signatures);
@@ -163,7 +164,7 @@ public final class Auditor {
      * The highest that any member proves, and that no recovery has given up. Only a quorum's answers show that nothing acknowledged
      * lies above it, and that there has been no further recovery.
      */
-    private long provenHeight(AuditedLog log, AuditReport report) {
+    private long provenHeight(AuditedLog log, AuditReport report) throws InterruptedException {
         var group = roster().group(log.group());
         var named = new ArrayList<Integer>();
         var heads = new TreeMap<Integer, CertifiedHeader>();
@@ -171,7 +172,7 @@ public final class Auditor {
         QueryError refusal = null;
         for (int member : membersFor(log)) {
             try {
-                ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
+                ToClient answer = askForTheHead(log, member);
                 if (answer instanceof ToClient.HeadProof head) {
                     if (head.proof() != null) {
                         heads.put(member, verified(log, head.proof()));
@@ -203,6 +204,18 @@ public final class Auditor {
                             + " gave up may pass for the log. Try again once they have all enacted it.");
         }
         return height;
+    }
+
+    /** A new topic is listed a moment before its nodes have its partitions. All such logs share one wait. */
+    private ToClient askForTheHead(AuditedLog log, int member) throws MemberCopy.Flaw, InterruptedException {
+        while (true) {
+            ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
+            boolean isUnknown = answer instanceof ToClient.Failed failed && failed.problem() == QueryError.UNKNOWN_PARTITION;
+            if (!isUnknown || System.nanoTime() - beganAtNanos > PATIENCE.toNanos()) {
+                return answer;
+            }
+            Thread.sleep(MemberCopy.RETRY_MILLIS);
+        }
     }
 
     /** Without the authorities' signatures, the members behind a fork could make up a recovery that leaves nothing to be read. */

@@ -17,7 +17,7 @@ import org.tallystick.ledger.wire.ToNode;
 /** One member's copy of one log, verified as it is read. */
 final class MemberCopy {
     private static final int RANGE_BYTES = Limits.MIB;
-    private static final long RETRY_MILLIS = 100;
+    static final long RETRY_MILLIS = 100;
 
     /** Why the copy cannot be read further. */
     static final class Flaw extends Exception {

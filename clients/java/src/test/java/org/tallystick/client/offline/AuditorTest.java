@@ -1,5 +1,6 @@
 package org.tallystick.client.offline;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -58,6 +59,17 @@ class AuditorTest {
         assertThat(problems()).isEmpty();
         assertThat(report.summary().records()).isEqualTo(6);
         assertThat(report.fractionDone()).isOne();
+    }
+
+    @Test
+    void aPartitionThatTheNodesAreAboutToGetIsNoFlaw() throws InterruptedException {
+        for (int member = 0; member < 7; member++) {
+            var hasIt = new AtomicBoolean();
+            lies.put(member, answer -> hasIt.getAndSet(true) ? answer : new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.UNKNOWN_PARTITION));
+        }
+
+        assertThat(problems()).isEmpty();
+        assertThat(report.summary().records()).isEqualTo(6);
     }
 
     @Test
