@@ -1,5 +1,8 @@
 package org.tallystick.client;
 
+import org.tallystick.client.model.Start;
+import java.util.OptionalLong;
+import java.util.HashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,10 +32,18 @@ public final class GroupSubscriber implements AutoCloseable {
     /** A poll that waits looks this often whether its partitions have changed. */
     private static final Duration LOOK = Duration.ofMillis(100);
 
+    /** A lasting error is thrown again this often. */
+    private static final Duration RESTART = Duration.ofSeconds(2);
+
     private final TallyClient client;
     private final GroupMembership membership;
     private final Subscriber subscriber;
     private final Map<TopicPartition, PartitionLeases.Lease> reading = new ConcurrentHashMap<>();
+
+    /** For each partition that is being read, what follows the last thing that the application was given. */
+    private final Map<TopicPartition, Start> next = new HashMap<>();
+
+    private OptionalLong stoppedAtNanos = OptionalLong.empty();
 
     /** What came while the leases could not be renewed. */
     private final List<Message> withheld = new ArrayList<>();
@@ -48,7 +59,7 @@ public final class GroupSubscriber implements AutoCloseable {
     /**
      * Waits for messages. While the subscriber cannot reach a quorum it gets none, as another may have its partitions by then.
      *
-     * @throws ClientException as {@link Subscriber#poll} does, or with the reason why it cannot be in the group
+     * @throws ClientException as {@link Subscriber#poll} does, or with the reason why it cannot be in the group. A partition that an error has stopped is tried again after two seconds
      */
     public List<Message> poll(Duration wait) {
         long beganAtNanos = System.nanoTime();
@@ -56,6 +67,7 @@ public final class GroupSubscriber implements AutoCloseable {
         while (true) {
             membership.onPoll();
             follow(membership.leases.toRead());
+            restartIfDue();
             long leftNanos = waitNanos - (System.nanoTime() - beganAtNanos);
             fetch(Math.max(0, Math.min(leftNanos, LOOK.toNanos())));
             if (membership.leases.cover(reading) && hasNews()) {
@@ -71,6 +83,7 @@ public final class GroupSubscriber implements AutoCloseable {
         for (TopicPartition partition : List.copyOf(reading.keySet())) {
             if (!Objects.equals(reading.get(partition), leased.get(partition))) {
                 reading.remove(partition);
+                next.remove(partition);
                 subscriber.unsubscribe(partition);
                 withheld.removeIf(message -> message.topicPartition().equals(partition));
                 if (withheldError != null && partitionOf(withheldError).equals(Optional.of(partition))) {
@@ -80,10 +93,19 @@ public final class GroupSubscriber implements AutoCloseable {
         }
         leased.forEach((partition, lease) -> {
             if (reading.put(partition, lease) == null) {
+                next.put(partition, lease.start);
                 // If it fails, a poll throws.
                 subscriber.seek(partition, lease.start);
             }
         });
+    }
+
+    /** No other subscriber can read a partition while this one has its lease. An error does not say which has stopped, so all start again. */
+    private void restartIfDue() {
+        if (stoppedAtNanos.isPresent() && System.nanoTime() - stoppedAtNanos.getAsLong() >= RESTART.toNanos() && !hasNews()) {
+            stoppedAtNanos = OptionalLong.empty();
+            next.forEach(subscriber::seek);
+        }
     }
 
     private static Optional<TopicPartition> partitionOf(ClientException error) {
@@ -100,6 +122,7 @@ public final class GroupSubscriber implements AutoCloseable {
                 withheld.addAll(subscriber.poll(Duration.ofNanos(waitNanos)));
             } catch (ClientException e) {
                 if (partitionOf(e).isEmpty()) {
+                    stoppedAtNanos = OptionalLong.of(stoppedAtNanos.orElseGet(System::nanoTime));
                     throw e;
                 }
                 withheldError = e;
@@ -113,7 +136,7 @@ public final class GroupSubscriber implements AutoCloseable {
         ClientException error = withheldError;
         if (error != null) {
             withheldError = null;
-            error.gap().ifPresent(gap -> noteGiven(gap.topicPartition(), gap.toOffset()));
+            error.gap().ifPresent(gap -> noteGiven(gap.resumeAt()));
             error.unreadable().ifPresent(this::noteGiven);
             throw error;
         }
@@ -124,11 +147,13 @@ public final class GroupSubscriber implements AutoCloseable {
     }
 
     private void noteGiven(Message message) {
-        noteGiven(message.topicPartition(), message.offset() + 1);
+        noteGiven(message.positionAfter());
     }
 
-    private void noteGiven(TopicPartition partition, long nextOffset) {
-        membership.leases.onGiven(Objects.requireNonNull(reading.get(partition)), nextOffset);
+    private void noteGiven(Position after) {
+        TopicPartition partition = after.topicPartition();
+        next.put(partition, after);
+        membership.leases.onGiven(Objects.requireNonNull(reading.get(partition)), after.nextOffset());
     }
 
     /**

@@ -1,5 +1,10 @@
 package org.tallystick.acceptance.client;
 
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.AppSet;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +124,43 @@ class GroupSubscriberTest {
 
                 assertThat(textsOf(first, second, third)).containsExactlyInAnyOrderElementsOf(sent);
             }
+        }
+    }
+
+    @Test
+    void oneThatHasLostItsRightForAWhileReadsOnFromWhereItWas() {
+        owner.createTopic("tariffs", 1).join();
+        var sent = new ArrayList<String>();
+        var failures = new HashSet<Failure>();
+        try (var reader = new Reader("tariffs")) {
+            Runnable poll = () -> {
+                try {
+                    reader.pollAndSave();
+                } catch (ClientException e) {
+                    failures.add(e.failure());
+                }
+            };
+            reader.subscriber.whenStarted().join();
+            pollUntil(() -> !reader.got.isEmpty(), () -> publish("tariffs", sent), reader);
+            setReaders("tariffs", AppSet.NOBODY);
+            while (failures.isEmpty()) {
+                publish("tariffs", sent);
+                poll.run();
+            }
+
+            setReaders("tariffs", AppSet.of(exchange.roster().memberName(0)));
+            publish("tariffs", sent);
+
+            pollUntil(() -> reader.got.size() >= sent.size(), poll);
+            assertThat(textsOf(reader)).containsExactlyElementsOf(sent);
+            assertThat(failures).containsExactly(Failure.FORBIDDEN);
+        }
+    }
+
+    private void setReaders(String topic, AppSet readers) {
+        Decision decision = owner.governance().propose(exchange.folder().authority(0), "", new SetAccess(topic, Right.READ, readers)).join();
+        for (int member = 1; decision.state() == Decision.State.OPEN; member++) {
+            decision = owner.governance().vote(exchange.folder().authority(member), decision.motion().digest(), true).join();
         }
     }
 
