@@ -58,7 +58,8 @@ final class ExchangeStatus {
         if (status == null) {
             return List.of();
         }
-        var remarks = new ArrayList<>(MaintenanceText.remarks(status, vouchedRecovery(node.group()), vouchedRecovery(GroupTree.ROOT)));
+        var remarks = new ArrayList<>(
+                MaintenanceText.remarks(status, vouchedRecovery(node.group()), vouchedRecovery(GroupTree.ROOT)));
         if (healthOf(node.group()).hasAStrayClock(status)) {
             remarks.add("cannot vote with the others, because its clock is far from theirs.");
         }

@@ -1,7 +1,7 @@
 package org.tallystick.cli;
 
-import java.util.function.BiFunction;
 import java.nio.file.Path;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -124,10 +124,12 @@ final class GovernanceOptions {
 
     /** The same, for a reader that needs the date too. */
     <T> void showDated(BiFunction<Catalog, Long, T> reader, Consumer<T> printer) {
-        print(source -> {
-            long dateMillis = source.dateMillis();
-            return source.query(catalog -> reader.apply(catalog, dateMillis));
-        }, printer);
+        print(
+                source -> {
+                    long dateMillis = source.dateMillis();
+                    return source.query(catalog -> reader.apply(catalog, dateMillis));
+                },
+                printer);
     }
 
     private <T> void print(Function<GovernanceSource, QueryResult<T>> query, Consumer<T> printer) {

@@ -1,12 +1,12 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.roster.GroupTree;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.roster.GroupTree;
 
 /** The verified governance log. */
 sealed interface GovernanceSource extends AutoCloseable {
@@ -34,7 +34,9 @@ sealed interface GovernanceSource extends AutoCloseable {
                     .read(catalog -> CompletableFuture.completedFuture(catalog).thenApply(reader))
                     .join();
             CompletableFuture<T> value = result.value();
-            if (result.possiblyStale() && value.isCompletedExceptionally() && value.exceptionNow() instanceof CommandException denial) {
+            if (result.possiblyStale()
+                    && value.isCompletedExceptionally()
+                    && value.exceptionNow() instanceof CommandException denial) {
                 throw new CommandException(denial.getMessage() + " " + DOUBT);
             }
             return new QueryResult<>(value.join(), result.possiblyStale());
@@ -81,8 +83,7 @@ sealed interface GovernanceSource extends AutoCloseable {
     /** For a command that has shown the decisions. A script sees only its exit code. */
     static void failIfInDoubt(boolean isPossiblyStale) {
         if (isPossiblyStale) {
-            throw new CommandException(
-                    DOUBT + " Check `tally status`, then try again.");
+            throw new CommandException(DOUBT + " Check `tally status`, then try again.");
         }
     }
 

@@ -1,7 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.ledger.roster.GroupTree;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +8,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.GroupLag;
+import org.tallystick.ledger.roster.GroupTree;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,12 +37,9 @@ final class LagCommand implements Runnable {
     public void run() {
         List<GroupLag> lags;
         try (TallyClient client = profile.connect()) {
-            lags =
-                    client
-                            .lags(Objects.requireNonNull(since).age(client, GroupTree.ROOT))
-                            .stream()
-                            .filter(lag -> group == null || lag.group().equals(group))
-                            .toList();
+            lags = client.lags(Objects.requireNonNull(since).age(client, GroupTree.ROOT)).stream()
+                    .filter(lag -> group == null || lag.group().equals(group))
+                    .toList();
         }
         if (lags.isEmpty()) {
             System.out.println("No such group has saved a position lately. To look further back, pass --since 30d.");

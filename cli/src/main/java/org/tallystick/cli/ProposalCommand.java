@@ -73,7 +73,9 @@ final class ProposalCommand {
     @Command(description = "Show what a proposal changes, and who has voted.")
     void show(@Parameters(paramLabel = "NUMBER") int number, @Mixin GovernanceOptions governance) {
         governance.<String>showDated(
-                (catalog, dateMillis) -> ProposalText.describe(ProposalText.numbered(number, catalog), catalog, dateMillis), System.out::print);
+                (catalog, dateMillis) ->
+                        ProposalText.describe(ProposalText.numbered(number, catalog), catalog, dateMillis),
+                System.out::print);
     }
 
     @Command(

@@ -10,7 +10,6 @@ import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
-import org.tallystick.node.monitor.GroupHealth;
 
 /** The tables of {@code tally status}. */
 final class StatusTables {
@@ -130,7 +129,9 @@ final class StatusTables {
                     address,
                     MaintenanceText.standing(status),
                     conduct,
-                    !exchange.healthOf(node.group()).countsOn(status) ? "NO" : status.hasSteppedDown() ? "SLOWLY" : "yes",
+                    !exchange.healthOf(node.group()).countsOn(status)
+                            ? "NO"
+                            : status.hasSteppedDown() ? "SLOWLY" : "yes",
                     status.longestWaitMillis() / 1000 + " s",
                     status.counters().getOrDefault("rebuild.batches-behind", 0L),
                     peers + "/" + (roster.members().size() - 1),

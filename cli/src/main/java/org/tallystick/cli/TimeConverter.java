@@ -1,9 +1,9 @@
 package org.tallystick.cli;
 
-import org.tallystick.client.TallyClient;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import org.tallystick.client.TallyClient;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

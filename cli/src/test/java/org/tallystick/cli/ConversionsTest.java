@@ -32,7 +32,8 @@ class ConversionsTest {
         }
         assertThatThrownBy(() -> new TimeConverter().convert("2027-01-31T09:00"))
                 .hasMessageContaining("neither");
-        assertThat(new TimeConverter().convert("1970-01-01T01:00:01+01:00").millis()).isEqualTo(1000);
+        assertThat(new TimeConverter().convert("1970-01-01T01:00:01+01:00").millis())
+                .isEqualTo(1000);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package org.tallystick.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -16,6 +14,8 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -115,7 +115,8 @@ class ManyNodesTest {
     @ParameterizedTest
     @ValueSource(strings = {"clock.millis", "disk.refusing"})
     void aNodeWithAWrongClockOrAFullDiskIsNotShownAsVoting(String counter) {
-        var exchange = new ExchangeStatus(ROSTER, nodes((group, member) -> group == 3 && member == 2 ? Map.of(counter, 120_000L) : rate(0)));
+        var exchange = new ExchangeStatus(
+                ROSTER, nodes((group, member) -> group == 3 && member == 2 ? Map.of(counter, 120_000L) : rate(0)));
 
         assertThat(summaryOf(exchange)).anyMatch(line -> line.matches("member-2 +3 .* NO .*"));
     }

@@ -1,11 +1,10 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.roster.GroupTree;
-import java.util.Objects;
-import java.time.Clock;
 import java.security.SecureRandom;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallystick.client.engine.DecisionSpread;
@@ -30,6 +29,7 @@ import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
@@ -62,7 +62,8 @@ public final class Governance {
     public CompletableFuture<QueryResult<Clock>> clock(int group) {
         Objects.checkIndex(group, client.roster().groups().size());
         return client.call(() -> driver.engine.admin().clockLeadMillis(group))
-                .thenApply(lead -> new QueryResult<>(Clock.offset(Clock.systemUTC(), Duration.ofMillis(lead.orElse(0L))), lead.isEmpty()));
+                .thenApply(lead -> new QueryResult<>(
+                        Clock.offset(Clock.systemUTC(), Duration.ofMillis(lead.orElse(0L))), lead.isEmpty()));
     }
 
     /** The whole log with its certificates, for {@link org.tallystick.ledger.governance.GovernanceAudit}. The client keeps it in memory from then on. */
@@ -79,15 +80,18 @@ public final class Governance {
             SigningKey authority, String reason, Duration validity, List<Change> changes) {
         long nonce = new SecureRandom().nextLong();
         return read(Catalog::roster)
-                .thenCombine(clock(GroupTree.ROOT), (roster, clock) -> OpenMotion.sign(
-                        roster.value().exchange(),
-                        authority,
-                        new Motion(
-                                memberOf(authority, roster.value()),
-                                nonce,
-                                clock.value().millis() + validity.toMillis(),
-                                reason,
-                                CreateTopic.withOwners(changes, roster.value())))).thenCompose(this::submit);
+                .thenCombine(
+                        clock(GroupTree.ROOT),
+                        (roster, clock) -> OpenMotion.sign(
+                                roster.value().exchange(),
+                                authority,
+                                new Motion(
+                                        memberOf(authority, roster.value()),
+                                        nonce,
+                                        clock.value().millis() + validity.toMillis(),
+                                        reason,
+                                        CreateTopic.withOwners(changes, roster.value()))))
+                .thenCompose(this::submit);
     }
 
     /** @param motion the {@link Motion#digest} of what the member has looked at */

@@ -1,15 +1,14 @@
 package org.tallystick.client;
 
-import org.tallystick.client.model.Start;
-import java.util.OptionalLong;
-import java.util.HashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +20,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 
 /**
@@ -102,7 +102,9 @@ public final class GroupSubscriber implements AutoCloseable {
 
     /** No other subscriber can read a partition while this one has its lease. An error does not say which has stopped, so all start again. */
     private void restartIfDue() {
-        if (stoppedAtNanos.isPresent() && System.nanoTime() - stoppedAtNanos.getAsLong() >= RESTART.toNanos() && !hasNews()) {
+        if (stoppedAtNanos.isPresent()
+                && System.nanoTime() - stoppedAtNanos.getAsLong() >= RESTART.toNanos()
+                && !hasNews()) {
             stoppedAtNanos = OptionalLong.empty();
             next.forEach(subscriber::seek);
         }

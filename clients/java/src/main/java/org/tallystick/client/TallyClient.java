@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.roster.GroupTree;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +50,7 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 
 /** One app's access to an exchange. Thread-safe. Futures complete on the client's thread, so do not block in them. */

@@ -210,7 +210,8 @@ public final class Auditor {
     private ToClient askForTheHead(AuditedLog log, int member) throws MemberCopy.Flaw, InterruptedException {
         while (true) {
             ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
-            boolean isUnknown = answer instanceof ToClient.Failed failed && failed.problem() == QueryError.UNKNOWN_PARTITION;
+            boolean isUnknown =
+                    answer instanceof ToClient.Failed failed && failed.problem() == QueryError.UNKNOWN_PARTITION;
             if (!isUnknown || System.nanoTime() - beganAtNanos > PATIENCE.toNanos()) {
                 return answer;
             }

@@ -1,6 +1,5 @@
 package org.tallystick.client.offline;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -65,7 +65,11 @@ class AuditorTest {
     void aPartitionThatTheNodesAreAboutToGetIsNoFlaw() throws InterruptedException {
         for (int member = 0; member < 7; member++) {
             var hasIt = new AtomicBoolean();
-            lies.put(member, answer -> hasIt.getAndSet(true) ? answer : new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.UNKNOWN_PARTITION));
+            lies.put(
+                    member,
+                    answer -> hasIt.getAndSet(true)
+                            ? answer
+                            : new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.UNKNOWN_PARTITION));
         }
 
         assertThat(problems()).isEmpty();

@@ -11,9 +11,15 @@ public record MotionEffect(List<ChangeEffect> effects, int quorum, int members) 
     public static MotionEffect of(List<Change> changes, Catalog catalog) {
         Group group = catalog.roster().group(GroupTree.ROOT);
         return new MotionEffect(
-                changes.stream().map(change -> change.effectOn(catalog)).toList(),
+                changes.stream().map(change -> effectOf(change, catalog)).toList(),
                 changes.stream().anyMatch(Change::needsAllMembers) ? group.size() : group.quorum(),
                 group.size());
+    }
+
+    private static ChangeEffect effectOf(Change change, Catalog catalog) {
+        return change.level() > catalog.level()
+                ? ChangeEffect.impossible("the exchange has yet to reach level " + change.level() + " of the formats")
+                : change.effectOn(catalog);
     }
 
     /** Why no number of votes can bring it about, or null. */

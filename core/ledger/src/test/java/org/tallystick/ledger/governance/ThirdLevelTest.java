@@ -45,6 +45,20 @@ class ThirdLevelTest {
         assertThat(hasEffect(charterOf(group))).isEqualTo(!isMended);
     }
 
+    /** OPS-1005. */
+    @Test
+    void aChangeOfALaterLevelIsRefusedForThatReason() {
+        var revoke = new Revoke(
+                log.catalog.roster().memberName(0),
+                "desk",
+                SigningKey.generate(log.random).verifyingKey(),
+                true);
+        log.propose(0, new Revoke(revoke.member(), "other", null));
+
+        assertThat(MotionEffect.of(List.of(revoke), log.catalog).objection())
+                .isEqualTo(isMended ? null : "the exchange has yet to reach level 3 of the formats");
+    }
+
     /** KB-10. */
     @Test
     void noGroupIsAddedWhileAMemberIsBeingReplaced() {

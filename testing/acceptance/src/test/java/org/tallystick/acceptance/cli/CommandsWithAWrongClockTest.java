@@ -31,7 +31,8 @@ class CommandsWithAWrongClockTest {
     @BeforeAll
     void start(@TempDir Path temporary) {
         folder = temporary;
-        String source = TallyProcess.ROOT.resolve("testing/promise-check/src/machine.c").toString();
+        String source =
+                TallyProcess.ROOT.resolve("testing/promise-check/src/machine.c").toString();
         TallyProcess.start(folder, Map.of(), List.of("gcc", "-shared", "-fPIC", "-o", "machine.so", source, "-ldl"))
                 .finish()
                 .succeeded();
@@ -48,7 +49,8 @@ class CommandsWithAWrongClockTest {
 
     @Test
     void anOpenProposalIsListed() throws IOException {
-        tally("propose delete-topic orders --valid-for 1h --authority " + exchange.folder().authorityFile(1))
+        tally("propose delete-topic orders --valid-for 1h --authority "
+                        + exchange.folder().authorityFile(1))
                 .finish()
                 .succeeded();
 
@@ -57,19 +59,25 @@ class CommandsWithAWrongClockTest {
 
     @Test
     void aGroupThatHasJustSavedIsFound() throws IOException {
-        tally("subscribe orders --from-beginning --group clerks --max 1").finish().succeeded();
+        tally("subscribe orders --from-beginning --group clerks --max 1")
+                .finish()
+                .succeeded();
 
         assertThat(offBy(Duration.ofDays(2), "lag")).contains("clerks");
     }
 
     @Test
     void recentMessagesAreRead() throws IOException {
-        assertThat(offBy(Duration.ofHours(2), "subscribe orders --since 1h --max 2 --idle 30")).contains("first");
+        assertThat(offBy(Duration.ofHours(2), "subscribe orders --since 1h --max 2 --idle 30"))
+                .contains("first");
     }
 
     @Test
     void aRevocationTakesEffect() throws IOException {
-        assertThat(offBy(Duration.ofDays(-20), "credential revoke stolen --authority " + exchange.folder().authorityFile(0)))
+        assertThat(offBy(
+                        Duration.ofDays(-20),
+                        "credential revoke stolen --authority "
+                                + exchange.folder().authorityFile(0)))
                 .contains("enacted");
     }
 
@@ -86,8 +94,15 @@ class CommandsWithAWrongClockTest {
     private String offBy(Duration error, String arguments) throws IOException {
         Path settings = Files.write(
                 Files.createTempFile(folder, "machine", ""),
-                ByteBuffer.allocate(16).order(ByteOrder.nativeOrder()).putLong(error.toSeconds()).array());
-        var environment = Map.of("LD_PRELOAD", folder.resolve("machine.so").toString(), "MACHINE_FILE", settings.toString());
-        return TallyProcess.launcher(folder, environment, arguments + PROFILE).finish().succeeded().out();
+                ByteBuffer.allocate(16)
+                        .order(ByteOrder.nativeOrder())
+                        .putLong(error.toSeconds())
+                        .array());
+        var environment =
+                Map.of("LD_PRELOAD", folder.resolve("machine.so").toString(), "MACHINE_FILE", settings.toString());
+        return TallyProcess.launcher(folder, environment, arguments + PROFILE)
+                .finish()
+                .succeeded()
+                .out();
     }
 }

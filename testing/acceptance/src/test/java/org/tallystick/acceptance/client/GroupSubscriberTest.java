@@ -1,10 +1,5 @@
 package org.tallystick.acceptance.client;
 
-import org.tallystick.ledger.governance.Right;
-import org.tallystick.ledger.governance.SetAccess;
-import org.tallystick.ledger.governance.Decision;
-import org.tallystick.ledger.governance.AppSet;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +44,10 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.node.local.LocalExchange;
@@ -158,9 +158,13 @@ class GroupSubscriberTest {
     }
 
     private void setReaders(String topic, AppSet readers) {
-        Decision decision = owner.governance().propose(exchange.folder().authority(0), "", new SetAccess(topic, Right.READ, readers)).join();
+        Decision decision = owner.governance()
+                .propose(exchange.folder().authority(0), "", new SetAccess(topic, Right.READ, readers))
+                .join();
         for (int member = 1; decision.state() == Decision.State.OPEN; member++) {
-            decision = owner.governance().vote(exchange.folder().authority(member), decision.motion().digest(), true).join();
+            decision = owner.governance()
+                    .vote(exchange.folder().authority(member), decision.motion().digest(), true)
+                    .join();
         }
     }
 

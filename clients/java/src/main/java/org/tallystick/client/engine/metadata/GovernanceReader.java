@@ -415,7 +415,8 @@ public final class GovernanceReader implements RouteUser {
         if (scheduler.now() >= wait.deadlineMicros) {
             var error = new ClientException(
                     Failure.UNAVAILABLE,
-                    "Too few members answered in time to tell what the governance log holds, such as which topics exist. " + route.adviceWithoutAQuorum());
+                    "Too few members answered in time to tell what the governance log holds, such as which topics exist. "
+                            + route.adviceWithoutAQuorum());
             scheduler.later(() -> wait.onFailure.accept(error));
             return true;
         }

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.route;
 
-import java.util.function.Consumer;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -11,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.ledger.wire.SignedStanding;
