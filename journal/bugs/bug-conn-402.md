@@ -13,3 +13,6 @@ A gateway that had never reached a member had no list. kafka-python shows every 
 **Test.** `TopicsAsToldTest.soDoesTheStandby` and `itGivesThoseThatItHasSeen`, and `AppsOfAGatewayTest.aGatewayThatHasNeverReachedAMemberLetsNoClientIn`.
 
 **What failed.** At first it closed the connection at the handshake, and the test had a client of our own. The real kafka-python takes that for a broker too old to know the request. It went on as with version 0.8.2, and showed an empty list after all. An error in the answer makes it raise `NoBrokersAvailable`. `AppsOfAGatewayTest.kafkaPythonReportsSuchAGatewayAndShowsNoEmptyList` runs the real one, and fails if the connection is closed instead.
+
+That error alone left kafkajs connected and unusable. It moves to its next address only when a socket fails, so its connection is reset. `AppsOfAGatewayTest.kafkajsGoesOnToItsNextAddress` fails without that.
+To end the connection behind the error failed too, since kafka-python then drops the answer. Its requests of version 0, with which it guesses after a slow handshake, are refused as well.

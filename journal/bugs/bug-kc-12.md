@@ -4,9 +4,9 @@
 
 **Cause.** A produce request of 16 MiB could hold millions of empty topics, which were counted only after they had been parsed. And up to 256 answers could wait uncharged on each connection.
 
-**Fix.** `BoundedReader` ends the parsing early, for every request that Kafka's parser puts in a table. A bound on the count alone was not enough: 65,000 equal names kept Kafka's parser busy for over six minutes, so repeats have a lower one. An answer that has to wait is charged to its user.
+**Fix.** `BoundedReader` ends the parsing early, for every request that Kafka's parser puts in a table. A bound on the count alone was not enough: 65,000 equal names kept Kafka's parser busy for over six minutes, so repeats have a lower one. An answer that has to wait is charged to its user. A request whose answer can be large pays a deposit of 1 MiB if others are ahead of it, or waits for those. Before that, one connection could have 256 lists of all topics built at once.
 
-**Cost.** None. Still uncharged are an answer while it is built, the library's buffers and the tables of groups. The processor is not shared out, and names that are chosen for their hashes may be as slow to parse.
+**Cost.** A connection has about 16 such requests worked on at once. Still uncharged are each connection's next answer while it is built, the library's buffers and the tables of groups. The processor is not shared out, and names that are chosen for their hashes may be as slow to parse.
 
 **Test.** `KafkaConnectionTest`.
 

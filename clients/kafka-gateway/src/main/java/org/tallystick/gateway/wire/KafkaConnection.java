@@ -4,12 +4,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,6 +44,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
     private static final int MAX_UNANSWERED = 256;
     private static final int LOGIN_SECONDS = 30;
     private static final int LINGER_SECONDS = 10;
+    private static final int HANDSHAKE_VERSION_OF_KAFKAJS = 2;
 
     /** For all requests together until it has logged in. */
     private static final int MAX_BYTES_BEFORE_LOGIN = 16 * Limits.KIB;
@@ -53,6 +56,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
 
     /** Its objects, against its bytes on the wire. */
     private static final int GROWTH_OF_AN_ANSWER = 4;
+
+    /** For an answer that is yet to be built, and whose size its request does not bound. A list of 6,000 partitions takes about half. */
+    private static final int DEPOSIT_BYTES = Limits.MIB;
+
+    private static final List<ApiKeys> UNBOUNDED_ANSWERS =
+            List.of(ApiKeys.METADATA, ApiKeys.LIST_GROUPS, ApiKeys.DESCRIBE_GROUPS, ApiKeys.OFFSET_FETCH);
 
     private record Unread(ByteBuffer frame, long beganAtNanos) {}
 
@@ -260,11 +269,15 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         if (unread.isEmpty() || isPaused || isHangingUp || !hasRoom || mustWait(unread.element().frame)) {
             return false;
         }
+        long deposit = depositFor(unread.element().frame);
+        if (deposit > 0 && !chargeIfSpare(deposit)) {
+            return false;
+        }
         Unread next = unread.remove();
         ByteBuffer frame = next.frame;
         long growth = isOf(ApiKeys.PRODUCE, frame) ? 0 : (long) GROWTH_WHEN_PARSED * frame.remaining();
         charge(growth);
-        long bytes = frame.remaining() + BYTES_AROUND_A_REQUEST + growth;
+        long bytes = frame.remaining() + BYTES_AROUND_A_REQUEST + growth + deposit;
         if (login.awaitsBarePassword()) {
             pauseUntil(login.check(Utils.toArray(frame))
                     .whenCompleteAsync((_, error) -> onBareLogin(error), channel.eventLoop()));
@@ -291,6 +304,28 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                 .whenComplete((answer, error) ->
                         channel.eventLoop().execute(() -> onAnswer(openRequest, request, answer, error)));
         return true;
+    }
+
+    /** P8: a request that comes alone pays none, so a user without spare memory is still answered, one request at a time. */
+    private long depositFor(ByteBuffer frame) {
+        return !unanswered.isEmpty() && UNBOUNDED_ANSWERS.stream().anyMatch(api -> isOf(api, frame))
+                ? DEPOSIT_BYTES
+                : 0;
+    }
+
+    private boolean chargeIfSpare(long bytes) {
+        boolean isTaken = memory != null && memory.takeSpare(bytes);
+        chargedBytes += isTaken ? bytes : 0;
+        return isTaken;
+    }
+
+    /** After a closed connection kafka-python would go on as with a broker of version 0.8. kafkajs tries another only after a reset. */
+    private ApiMessage turnAway(ApiVersionsRequest handshake) {
+        if (handshake.version() == HANDSHAKE_VERSION_OF_KAFKAJS) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.close();
+        }
+        return Apis.versions().setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
     }
 
     /** Such a login has no way to say what is wrong. */
@@ -332,16 +367,18 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         return switch (request) {
             case ApiVersionsRequest versions -> {
                 software = ClientSoftware.named(versions.data().clientSoftwareName());
-                // After a closed connection kafka-python would go on as with a broker of version 0.8.
-                Errors error =
-                        profile != null && sessions.isStranded(profile) ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE;
-                yield CompletableFuture.completedFuture(Apis.versions().setErrorCode(error.code()));
+                yield CompletableFuture.completedFuture(
+                        profile != null && sessions.isStranded(profile) ? turnAway(versions) : Apis.versions());
             }
             case SaslHandshakeRequest handshake -> CompletableFuture.completedFuture(login.begin(handshake));
             case SaslAuthenticateRequest attempt -> login.check(attempt.data().authBytes());
             default -> {
                 if (profile == null || memory == null) {
                     throw new IllegalSaslStateException("it sent " + header.apiKey() + " before logging in");
+                }
+                if (header.apiVersion() == 0 && sessions.isStranded(profile)) {
+                    // With these kafka-python guesses a broker's version, if its handshakes have timed out.
+                    throw new InvalidRequestException("this gateway has yet to reach a member");
                 }
                 if (requestHandler == null) {
                     requestHandler = sessions.open(

@@ -173,6 +173,18 @@ class AppsOfAGatewayTest {
         });
     }
 
+    @Test
+    @Tag("slow")
+    void kafkajsGoesOnToItsNextAddress() throws Exception {
+        String topic = rig.topic(1);
+
+        atAStrandedGateway(() -> {
+            try (var kafkajs = rig.kafkajs("topics.js", "127.0.0.1:" + port, "127.0.0.1:" + rig.port)) {
+                assertThat(kafkajs.finish().succeeded().lines()).contains(topic);
+            }
+        });
+    }
+
     private void atAStrandedGateway(Runnable onceHandshakesFail) throws Exception {
         try (var line = new NarrowLink(1 << 30)) {
             ClientProfile far = line.behind(ClientProfile.read(rig.newProfile(0, rig.name("stranded"))));

@@ -96,7 +96,6 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
     }
 
     /** The answer's size does not depend on the request's, and it is built on a thread that all users share. */
-    @KnownBug("KC-12")
     @Test
     void aUserCannotHaveHundredsOfListsOfAllTopicsBuiltAtOnceWithoutPayingForThem() {
         long freeAtFirst = shares.freeBytes();
@@ -109,6 +108,17 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
         assertThat(freeAtFirst - shares.freeBytes()).isGreaterThanOrEqualTo((answers.size() - 1L) * Limits.MIB / 2);
     }
 
+    /** A user may have thousands of connections. */
+    @KnownBug("KC-12")
+    @Test
+    void norOneOnEachConnection() {
+        long freeAtFirst = shares.freeBytes();
+
+        send(ApiKeys.METADATA, 1, ByteBuffer.allocate(Integer.BYTES).putInt(0, -1));
+
+        assertThat(freeAtFirst - shares.freeBytes()).isGreaterThanOrEqualTo(Limits.MIB / 2);
+    }
+
     @Test
     void anAnswerIsChargedWhileItWaitsBehindAnother() {
         long freeAtFirst = shares.freeBytes();
@@ -119,9 +129,10 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
                 .add(new MetadataResponseTopic()
                         .setPartitions(Collections.nCopies(100_000, new MetadataResponsePartition())));
 
+        long freeWhileBuilt = shares.freeBytes();
         answers.getLast().complete(large);
         channel.runPendingTasks();
-        assertThat(shares.freeBytes()).isLessThan(freeAtFirst - Limits.MIB);
+        assertThat(shares.freeBytes()).isLessThan(freeWhileBuilt - Limits.MIB);
 
         answers.getFirst().complete(new MetadataResponseData());
         channel.runPendingTasks();
