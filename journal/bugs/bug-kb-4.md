@@ -25,6 +25,6 @@ Also, a report used to pass over a store's whole last segment beyond a gap if on
   The stopped nodes could attest the last sound batch anew, but a certificate names a view, and the true one went with the old certificate. With the block's last view, the new one could outrank a true certificate of a later batch, which the plan would then lose.
   With an earlier view, it could join an honest leader's vote for an abandoned batch to make evidence of two proposals. That leaves blocks in which the view provably did not change and no header has rotted. For those it was not built.
 
-The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, the other slices of a rotten batch in a journal segment, or a file whose directory has rotted. Sealed messages stay sealed.
+The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, or the other slices of a rotten batch in a journal segment or in a file that was [set aside](bug-ops-1003.md). Sealed messages stay sealed.
 
 **Test.** `RecoveryFromARottenDiskTest`: `aDamagedFolderReportsWhatItProves`, `theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches` and `anotherMembersBatchesBridgeTheDamage`. `LockAboveDamageTest`. For the rescue, `theIntactMessagesBesideALostOneAreRescued`, `RemainsTest` and `ColdFolderTest.theOtherBatchesOfARottenBlockCanBeRescued`.

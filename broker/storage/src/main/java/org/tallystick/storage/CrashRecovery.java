@@ -80,7 +80,11 @@ final class CrashRecovery {
                     Check the disk and its connection, and start the node again.\
                     """.formatted(disk.describe("")));
         }
-        loss.ifPresent(this::reportLoss);
+        if (loss.isPresent()) {
+            reportLoss(loss.get());
+            repair.copyDamagedSegment(last);
+            stateFiles.setDamagedAside(JournalRepair.prefixAfter(last));
+        }
         stateFiles.deleteDamaged();
         repair.cutAfter(last);
         var writer = new JournalWriter(disk, spareFiles, stamp, options.journalSizes(), storeState.appNumbers(), last);
@@ -116,8 +120,8 @@ final class CrashRecovery {
     private void reportLoss(String evidence) {
         notes.accept("""
                 This node's journal has lost data that was on the disk: %s.
-                The node keeps what came before the damage and fetches the rest from the other members. It may have forgotten votes,
-                so it casts none until they have let it rejoin. Check the disk. Files named %s* may be deleted once it has caught up.\
+                The node keeps what came before the damage, and sets the rest aside. It may have forgotten votes, so it casts none until the other
+                members have let it rejoin. Check the disk. A recovery reads the files named %s*, so delete them only once it votes again.\
                 """.formatted(evidence, JournalRepair.SET_ASIDE_PREFIX));
     }
 }

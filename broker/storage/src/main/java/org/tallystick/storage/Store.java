@@ -1,5 +1,9 @@
 package org.tallystick.storage;
 
+import java.util.function.Predicate;
+import java.util.SortedMap;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.storage.history.SetAside;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -300,6 +304,11 @@ public final class Store implements Journal, History, AutoCloseable {
     @Override
     public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
         return rangeReader.read(partition, afterHeight, softLimitBytes);
+    }
+
+    /** See {@link SetAside#in}. It reads all those files. */
+    public SortedMap<Integer, SetAside> setAside(Predicate<QuorumProof> counts) throws IOException {
+        return SetAside.in(disk, stamp, storeState.appNumbers(), counts);
     }
 
     @Override

@@ -66,6 +66,7 @@ public final class StoppedReplica {
 
     private final SortedMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
     private final SortedMap<Integer, QuorumProof> stranded = new TreeMap<>();
+    private final SortedMap<Integer, LockChain> foundLocks = new TreeMap<>();
 
     public StoppedReplica(Seat seat, RecoveredState recovered, Journal journal, History history) {
         this.seat = seat;
@@ -83,7 +84,34 @@ public final class StoppedReplica {
 
     /** The node's cold history holds batches up to this certificate, beyond a gap at the end of its log. Only {@link Spares} have those. */
     public void addStranded(QuorumProof end) {
-        stranded.put(end.leaf().partition(), end);
+        stranded.merge(end.leaf().partition(), end, (one, other) -> other.leaf().outranks(one.leaf()) ? other : one);
+    }
+
+    /**
+     * The files that the store has set aside end in this proof. Returns true if that lies beyond a gap, and so is {@linkplain #addStranded stranded}.
+     *
+     * @param lock its batches, unless it is a certificate
+     */
+    public boolean addSetAside(QuorumProof end, @Nullable LockChain lock) {
+        int partition = end.leaf().partition();
+        boolean isOutranked = partitions.stream()
+                .filter(stored -> stored.partition() == partition)
+                .anyMatch(stored -> stored.lock() != null && !end.leaf().outranks(stored.lock().leaf()));
+        if (isOutranked) {
+            return false;
+        } else if (lock != null) {
+            foundLocks.put(partition, lock);
+        }
+        boolean isStranded = certifiedHeightBelow(end) > history.height(partition);
+        if (isStranded) {
+            addStranded(end);
+        }
+        return isStranded;
+    }
+
+    private long certifiedHeightBelow(QuorumProof end) {
+        LockChain lock = foundLocks.get(end.leaf().partition());
+        return end.leaf().height() - (lock != null && lock.proof().equals(end) ? lock.batches().size() : 0);
     }
 
     public JournalRecord.RecoveryStatus status() {
@@ -118,10 +146,11 @@ public final class StoppedReplica {
         long reportCounter = isRepeated
                 ? status.reportCounter()
                 : Math.max(counter + 1, Statement.Progress.counterAt(keyNumber, wallMillis));
-        List<NodeReport.Claim> claims = partitions.stream()
+        var claims = new TreeMap<Integer, NodeReport.Claim>();
+        foundLocks.forEach((partition, lock) -> claims.put(partition, new NodeReport.Claim(partition, null, lock)));
+        partitions.stream()
                 .filter(stored -> stored.lock() != null)
-                .map(this::claimOf)
-                .toList();
+                .forEach(stored -> claims.put(stored.partition(), claimOf(stored)));
         var unreadable = new TreeMap<>(stranded);
         partitions.stream()
                 .filter(stored -> damage.containsKey(stored.partition()))
@@ -134,7 +163,7 @@ public final class StoppedReplica {
                         seat.member(),
                         number,
                         reportCounter,
-                        claims,
+                        List.copyOf(claims.values()),
                         status.enacted(),
                         lastPlaced,
                         seat.ordersGovernance()
@@ -159,9 +188,12 @@ public final class StoppedReplica {
     }
 
     private NodeReport.Claim claimOf(RecoveredPartition stored) {
-        QuorumProof lock = Objects.requireNonNull(stored.lock());
+        LockChain found = foundLocks.get(stored.partition());
+        QuorumProof lock = found != null ? found.proof() : Objects.requireNonNull(stored.lock());
         ChainHead head = headOf(stored);
-        List<Batch> above = SuppliedRange.continuing(head, stored.lockedBatches());
+        List<Batch> path = found != null ? found.batches() : stored.lockedBatches();
+        boolean isBeyondAGap = found != null && certifiedHeightBelow(lock) > head.height();
+        List<Batch> above = isBeyondAGap ? path : SuppliedRange.continuing(head, path);
         return new NodeReport.Claim(
                 stored.partition(), lastIntactUpTo(head), above.isEmpty() ? null : new LockChain(lock, above));
     }
@@ -229,11 +261,11 @@ public final class StoppedReplica {
         }
         stranded.forEach((partition, end) -> {
             long height = Math.max(reports.floorHeight(partition), history.height(partition));
-            while (height < end.leaf().height() && !damage.containsKey(partition)) {
+            while (height < certifiedHeightBelow(end) && !damage.containsKey(partition)) {
                 CertifiedRange next = spares.after(partition, height).orElse(null);
                 if (next == null) {
                     damage.put(
-                            partition, new DamagedHistoryException("Cold history lacks height " + (height + 1), null));
+                            partition, new DamagedHistoryException("Neither this node nor any supply has height " + (height + 1), null));
                 } else {
                     out.accept(new SuppliedRange(null, next));
                     height = next.last().height();

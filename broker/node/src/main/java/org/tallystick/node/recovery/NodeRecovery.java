@@ -48,7 +48,7 @@ import org.tallystick.storage.device.StorageException;
 /** The steps of a recovery that a node's operator takes, while the node is stopped. Each throws {@link ConfigException} if refused. */
 public final class NodeRecovery {
     private interface Step<T> {
-        T takeOn(StoppedReplica replica, @Nullable StrandedHistory inCold) throws IOException;
+        T takeOn(StoppedReplica replica, Store store, @Nullable StrandedHistory inCold) throws IOException;
     }
 
     private interface FolderStep<T> {
@@ -102,9 +102,11 @@ public final class NodeRecovery {
     public Reported report(int number) throws IOException {
         boolean hasCold = onDataFolder((store, cold) -> {
             RecoveredState state = new RollbackMark(config, _ -> {}).settle(store, store.recovered());
+            new SetAsideHistory(store, seat).putBack(journalOf(store));
             return addColdHistory(store, cold, state, (_, _) -> Optional.empty());
         });
-        return onStoppedNode(hasCold, (replica, _) -> {
+        return onStoppedNode(hasCold, (replica, store, _) -> {
+            List<Integer> cutOff = new SetAsideHistory(store, seat).addTo(replica);
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
@@ -113,6 +115,11 @@ public final class NodeRecovery {
                     replica,
                     "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
                     "Then send the report to every member all the same, and run `tally recover supply` when `sign` asks for it.");
+            if (!cutOff.isEmpty()) {
+                throw new ConfigException("This node's journal was damaged, and holds later batches behind a gap in the partitions with the IDs "
+                        + cutOff + ". Send " + reportFile() + " to every member all the same. Before anybody signs, have every member"
+                        + " run `tally recover supply`, and run it again with their files in the folder.");
+            }
             return new Reported(
                     signed.report().digest(),
                     signed.report().claims().size(),
@@ -125,12 +132,15 @@ public final class NodeRecovery {
      * Returns the size of the file.
      */
     public long supply(Collection<ShownReceipt> receipts) throws IOException {
-        StoppedReplica.Spares others = this::suppliedAfter;
         boolean hasCold = config.cold() != null
-                && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered(), others));
-        return onStoppedNode(hasCold, (replica, inCold) -> {
+                && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered(), this::suppliedAfter));
+        return onStoppedNode(hasCold, (replica, store, inCold) -> {
+            var setAside = new SetAsideHistory(store, seat);
+            setAside.addTo(replica);
+            StoppedReplica.Spares others = (partition, height) -> setAside.after(partition, height).or(() -> suppliedAfter(partition, height));
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
+                setAside.putBack(journalOf(store));
                 int number = folder.statedReportOf(seat.member()).orElseThrow().number();
                 return writeSupply(
                         replica,
@@ -287,7 +297,7 @@ public final class NodeRecovery {
     public Enacted enact() throws IOException {
         SignedRecovery signed = folder.approved();
         dropWhatHasExpired();
-        return onStoppedNode(false, (replica, _) -> {
+        return onStoppedNode(false, (replica, _, _) -> {
             RecoveryPlan plan = signed.approved().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
             if (plan.group() == seat.groupId() && signed.approved().objectionIn(seat.roster()) == null) {
@@ -324,12 +334,12 @@ public final class NodeRecovery {
         return onDataFolder((store, cold) -> {
             var replica = new StoppedReplica(seat, store.recovered(), journalOf(store), store);
             if (!hasCold || cold == null) {
-                return step.takeOn(replica, null);
+                return step.takeOn(replica, store, null);
             }
             StrandedHistory stranded =
                     cold.updateOf(store, journalOf(store), seat, notes).stranded();
             stranded.addTo(replica);
-            return step.takeOn(replica, stranded);
+            return step.takeOn(replica, store, stranded);
         });
     }
 

@@ -1,5 +1,7 @@
 package org.tallystick.node.recovery;
 
+import java.util.Map;
+import org.tallystick.storage.history.SetAside;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +101,8 @@ public final class Rescue {
         var onDisk = new HashMap<Integer, RecoveredPartition>();
         store.recovered().partitions().forEach(stored -> onDisk.put(stored.partition(), stored));
         var partitions = new TreeSet<>(onDisk.keySet());
+        Map<Integer, SetAside> setAside = SetAsideHistory.keptBy(RecoveryBases.NONE, store, config.seat());
+        partitions.addAll(setAside.keySet());
         partitions.addAll(cold == null ? List.of() : cold.partitions());
         partitions.remove(Catalog.GOVERNANCE_PARTITION);
         for (int partition : partitions) {
@@ -110,6 +114,10 @@ public final class Rescue {
             var sources = new ArrayList<Source>();
             if (kept < store.height(partition)) {
                 sources.add(new Source(store.localLog().remainsOf(partition), kept));
+            }
+            SetAside aside = setAside.get(partition);
+            if (aside != null) {
+                sources.add(new Source(aside, keptHeight(partition, aside.end().leaf().view())));
             }
             if (cold != null) {
                 sources.add(new Source(
@@ -213,8 +221,7 @@ public final class Rescue {
 
     private boolean isSigned(Slice slice, int epoch) {
         Authorship authorship = slice.authorship();
-        byte[] message = authorship.signedMessage(roster.exchange(), slice.header());
-        return slice.publisher().app().keys().signing().verifies(message, authorship.signature())
+        return authorship.isSignedByPublisher(roster.exchange(), slice.header())
                 && authorship.credential(slice.header()).wasValidIn(epoch, roster, credentials);
     }
 

@@ -1,5 +1,11 @@
 package org.tallystick.storage.journal;
 
+import java.util.Comparator;
+import java.util.List;
+import org.tallystick.storage.device.BadSectors;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.ImmutableFile;
 import java.io.IOException;
 import java.util.NavigableMap;
 import org.tallystick.storage.device.Disk;
@@ -49,7 +55,7 @@ public final class JournalRepair {
     public void cutAfter(FrameHeader last) throws IOException {
         int segment = Segments.segmentOf(last.end());
         if (isLossMarked()) {
-            setAsideAfter(segment);
+            setAsideAfter(last);
         }
         NavigableMap<Integer, Long> sizes = Segments.sizes(disk);
         for (int needed = segment; needed <= segment + 1; needed++) {
@@ -72,11 +78,38 @@ public final class JournalRepair {
         }
     }
 
-    private void setAsideAfter(int segment) throws IOException {
-        for (var later : Segments.sizes(disk).tailMap(segment + 1).entrySet()) {
+    /** What lies behind the damage may be the only copy of acknowledged messages (P1). Call it before {@link #cutAfter}. */
+    public void copyDamagedSegment(FrameHeader last) throws IOException {
+        String segment = Segments.fileOf(last.end());
+        List<String> files = disk.list();
+        if (files.contains(segment) && !files.contains(prefixAfter(last) + segment)) {
+            var copy = new ImmutableFile(disk, prefixAfter(last) + segment, null);
+            long size = disk.size(segment);
+            for (long at = 0; at < size; at += Limits.MIB) {
+                copy.append(new ByteWriter().raw(BadSectors.readAround(disk, segment, at, (int) Math.min(Limits.MIB, size - at))));
+            }
+            copy.finish();
+        }
+    }
+
+    /** The journal goes on under the same names, so later damage needs another prefix. */
+    public static String prefixAfter(FrameHeader last) {
+        return SET_ASIDE_PREFIX + last.sequence() + "-";
+    }
+
+    /** The journal's segments come last, in their order. */
+    public static List<String> setAsideFiles(Disk disk) throws IOException {
+        return disk.list().stream()
+                .filter(file -> file.startsWith(SET_ASIDE_PREFIX))
+                .sorted(Comparator.comparing((String file) -> file.replaceFirst(SET_ASIDE_PREFIX + "(?:[0-9]+-(?=journal))?", "")))
+                .toList();
+    }
+
+    private void setAsideAfter(FrameHeader last) throws IOException {
+        for (var later : Segments.sizes(disk).tailMap(Segments.segmentOf(last.end()) + 1).entrySet()) {
             if (later.getValue() > 0) {
                 String file = Segments.name(later.getKey());
-                disk.rename(file, SET_ASIDE_PREFIX + file);
+                disk.rename(file, prefixAfter(last) + file);
             }
         }
         disk.syncFolder();

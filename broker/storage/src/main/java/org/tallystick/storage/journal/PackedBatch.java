@@ -151,25 +151,8 @@ public final class PackedBatch {
         for (int i = 0; i < header.sliceCount(); i++) {
             long number = VarLongs.read(in) - 1;
             AppNumbers.Numbered numbered = number == AppNumbers.UNKNOWN ? null : apps.named(number);
-            if (numbered == null) {
-                out.put(PublisherId.read(in));
-            } else {
-                meant = mix(meant, numbered);
-                numbered.app().publisher().writeApp(out);
-                out.i64(VarLongs.read(in)).i64(VarLongs.read(in));
-            }
-            long session = VarLongs.read(in);
-            out.u32(header.partition())
-                    .i64(session)
-                    .i64(session ^ VarLongs.read(in))
-                    .i64(VarLongs.read(in));
-            int authorship = in.position();
-            Authorship.skipToIssuerSignature(in);
-            out.raw(bytes, base + authorship, in.position() - authorship);
-            out.put(numbered == null ? Signature.read(in) : numbered.app().issuerSignature());
-            int records = in.position();
-            in.skip(in.u32());
-            out.raw(bytes, base + records, in.position() - records);
+            meant = numbered == null ? meant : mix(meant, numbered);
+            unpackSlice(bytes, base, in, header.partition(), numbered == null ? null : numbered.app(), out);
         }
         if (header.sliceCount() == 0) {
             out.put(Checkpoint.read(in));
@@ -179,7 +162,29 @@ public final class PackedBatch {
         return base + in.position();
     }
 
-    private static BatchHeader readHeader(ByteReader in) {
+    /**
+     * @param base where in the bytes the reader's positions count from
+     * @param app whom the number that has just been read stands for, or null if the slice spells that out
+     */
+    static void unpackSlice(byte[] bytes, int base, ByteReader in, int partition, AppNumbers.@Nullable App app, ByteWriter out) {
+        if (app == null) {
+            out.put(PublisherId.read(in));
+        } else {
+            app.publisher().writeApp(out);
+            out.i64(VarLongs.read(in)).i64(VarLongs.read(in));
+        }
+        long session = VarLongs.read(in);
+        out.u32(partition).i64(session).i64(session ^ VarLongs.read(in)).i64(VarLongs.read(in));
+        int authorship = in.position();
+        Authorship.skipToIssuerSignature(in);
+        out.raw(bytes, base + authorship, in.position() - authorship);
+        out.put(app == null ? Signature.read(in) : app.issuerSignature());
+        int records = in.position();
+        in.skip(in.u32());
+        out.raw(bytes, base + records, in.position() - records);
+    }
+
+    static BatchHeader readHeader(ByteReader in) {
         int partition = VarLongs.readUpTo(in, Integer.MAX_VALUE);
         int sliceCount = VarLongs.readUpTo(in, Limits.MAX_BATCH_SLICES);
         int group = VarLongs.readUpTo(in, 0xffff);

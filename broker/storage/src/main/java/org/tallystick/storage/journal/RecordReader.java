@@ -35,6 +35,7 @@ import org.tallystick.storage.device.Disk;
 public final class RecordReader {
     private final Disk disk;
     private final AppNumbers apps;
+    private final String prefix;
     private final LinkedHashMap<Long, Leaves> bundles = new LinkedHashMap<>();
     private int knownLeaves;
 
@@ -48,6 +49,12 @@ public final class RecordReader {
     private @Nullable Leaves lastLocked;
 
     public RecordReader(Disk disk, AppNumbers apps) {
+        this(disk, apps, "");
+    }
+
+    /** @param prefix that of the segments which were set aside together */
+    RecordReader(Disk disk, AppNumbers apps, String prefix) {
+        this.prefix = prefix;
         this.disk = disk;
         this.apps = apps;
     }
@@ -70,6 +77,18 @@ public final class RecordReader {
         FrameEntry.Proofs proofs = readProofs(in.u8(), 0);
         MalformedException.require(in.remaining() == 0, "another record lies in its place");
         return proofs;
+    }
+
+    /** The same for one that may begin there, among bytes that lay at that position. */
+    FrameEntry.Proofs readProofs(byte[] among, long position, int start) throws IOException {
+        begin(among, position);
+        in.skip(start);
+        return readProofs(in.u8(), start);
+    }
+
+    private String fileOf(long position) {
+        String plain = Segments.fileOf(position);
+        return !prefix.isEmpty() && disk.exists(prefix + plain) ? prefix + plain : plain;
     }
 
     private void begin(byte[] next, long position) {
@@ -210,7 +229,7 @@ public final class RecordReader {
         Leaves leaves = bundles.get(position);
         if (leaves == null) {
             // Damage can name any segment, and must not pass for a file that cannot be opened.
-            MalformedException.require(disk.exists(Segments.name(segment)), "a vote names a segment that is not there");
+            MalformedException.require(disk.exists(fileOf(position)), "a vote names a segment that is not there");
             byte[] record = fetch(position, length);
             MalformedException.require(
                     Checksums.holds(record, 0, length) && record[0] == RecordType.LEAVES,
@@ -232,7 +251,7 @@ public final class RecordReader {
         long at = position - origin;
         return at >= 0 && at + length <= bytes.length
                 ? Arrays.copyOfRange(bytes, (int) at, (int) at + length)
-                : Segments.read(disk, position, length);
+                : Segments.read(disk, fileOf(position), position, length);
     }
 
     private static <T> T referredTo(@Nullable T earlier) {

@@ -60,8 +60,12 @@ public final class Segments {
 
     /** Bytes past the file's end read as zeros, which no checksum accepts. A bad sector throws {@code MalformedException}. */
     public static byte[] read(Disk disk, long position, int length) throws IOException {
+        return read(disk, fileOf(position), position, length);
+    }
+
+    static byte[] read(Disk disk, String file, long position, int length) throws IOException {
         byte[] bytes = new byte[length];
-        BadSectors.read(disk::read, fileOf(position), offsetOf(position), ByteBuffer.wrap(bytes));
+        BadSectors.read(disk::read, file, offsetOf(position), ByteBuffer.wrap(bytes));
         return bytes;
     }
 }

@@ -70,6 +70,15 @@ public final class StateFiles {
         damaged.clear();
     }
 
+    /** Their open blocks may be in no other file. */
+    public void setDamagedAside(String prefix) throws IOException {
+        for (long sequence : damaged) {
+            disk.rename(NAMES.name(sequence), prefix + NAMES.name(sequence));
+            disk.syncFolder();
+        }
+        damaged.clear();
+    }
+
     /** Describes the newest file if a restart could not read it. */
     Optional<String> newestIfDamaged() {
         if (kept.isEmpty()) {

@@ -61,6 +61,11 @@ public record Authorship(MerklePath path, Signature signature, Signature issuerS
         return message(exchange, path.size(), path.rootFrom(MerkleTree.leafHash(header)));
     }
 
+    /** It does not check the credential. */
+    public boolean isSignedByPublisher(Digest exchange, SliceHeader header) {
+        return header.publisher().app().keys().signing().verifies(signedMessage(exchange, header), signature);
+    }
+
     /** Not checked. */
     public Credential credential(SliceHeader header) {
         return new Credential(header.publisher().app(), issuerSignature);

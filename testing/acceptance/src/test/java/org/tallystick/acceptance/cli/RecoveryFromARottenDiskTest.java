@@ -1,5 +1,9 @@
 package org.tallystick.acceptance.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.tallystick.storage.DataFolder;
+import org.tallystick.node.NodeConfig;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,6 +39,7 @@ class RecoveryFromARottenDiskTest {
 
     private final Map<String, Integer> logged = new HashMap<>();
     private LocalExchange exchange;
+    private String profile = "exchange/client.profile";
 
     /** So much gives each message a stored block of its own. */
     private int paddingBytes = 900_000;
@@ -191,6 +196,58 @@ class RecoveryFromARottenDiskTest {
         assertThat(onNode("enact", 0).succeeded().out()).contains("tally recover rescue");
     }
 
+    /** OPS-1003. A restart cuts the journal just as the report does. The app of the later messages is numbered behind the damage. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void allThatFollowsRotInTheJournalIsKept(boolean hasRestarted) throws IOException {
+        int behind = 2;
+        paddingBytes = 0;
+        log("rotten", List.of(behind, SURVIVOR), "rotten message");
+        exchange.node(behind).stop();
+        tally("credential issue later --roster exchange/roster.json --out later.profile --authority "
+                        + exchange.folder().authorityFile(0))
+                .succeeded();
+        profile = "later.profile";
+        log("rotten", List.of(SURVIVOR), "second message", "third message");
+        log("sound", List.of(SURVIVOR), "sound message");
+        exchange.node(SURVIVOR).kill();
+        List.of(0, 1).forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "journal-", "rotten message");
+        if (hasRestarted) {
+            NodeConfig config = NodeConfig.read(exchange.folder().configFile(SURVIVOR));
+            DataFolder.open(config.dataFolder(), config.seat(), _ -> {}).close();
+        }
+
+        WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
+        onNode("report --number 1", SURVIVOR).failedSaying("journal was damaged", "supply");
+        onNode("supply", behind).succeeded();
+        onNode("supply", SURVIVOR).succeeded();
+        WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
+        resume(ALL);
+
+        assertThat(tally("subscribe rotten --from-beginning --max 3").succeeded().lines())
+                .containsExactly("rotten message", "second message", "third message");
+        assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines()).containsExactly("sound message");
+    }
+
+    /** OPS-1003. Nobody else holds the rotten message. */
+    @Test
+    void aGapInTheJournalIsShownAsALoss() throws IOException {
+        paddingBytes = 0;
+        log("rotten", List.of(SURVIVOR), "first message", "rotten message", "last message");
+        exchange.node(SURVIVOR).kill();
+        WIPED.forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "journal-", "rotten message");
+
+        WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
+        onNode("report --number 1", SURVIVOR).failedSaying("journal was damaged");
+        onNode("supply", SURVIVOR).failedSaying("is incomplete");
+        WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).contains("LOSS  kept to height 1"));
+        onNode("rescue --out lost.jsonl", SURVIVOR).succeeded();
+
+        assertThat(Files.readAllLines(folder.resolve("lost.jsonl"))).singleElement().asString().contains("last message");
+    }
+
     /** Each message gets a certificate of its own, which those members then hold. */
     private void log(String topic, List<Integer> holders, String... messages) {
         tally("topic create " + topic + " --partitions 1").succeeded();
@@ -218,9 +275,13 @@ class RecoveryFromARottenDiskTest {
     }
 
     private static void rot(Path data, String text) throws IOException {
+        rot(data, "history-", text);
+    }
+
+    private static void rot(Path data, String prefix, String text) throws IOException {
         List<Path> history;
         try (Stream<Path> files = Files.list(data)) {
-            history = files.filter(file -> file.getFileName().toString().startsWith("history-"))
+            history = files.filter(file -> file.getFileName().toString().startsWith(prefix))
                     .toList();
         }
         for (Path file : history) {
@@ -238,6 +299,6 @@ class RecoveryFromARottenDiskTest {
     }
 
     private TallyProcess start(String arguments) {
-        return TallyProcess.tally(folder, Map.of("TALLY_PROFILE", "exchange/client.profile"), arguments);
+        return TallyProcess.tally(folder, Map.of("TALLY_PROFILE", profile), arguments);
     }
 }
