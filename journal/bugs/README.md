@@ -579,7 +579,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-10](bug-kb-10.md) | KB-10: an expelled member kept its node in a group that was added meanwhile |
 | [bug-ops-210](bug-ops-210.md) | OPS-210: a charter brought a retired node key back |
 | [bug-kb-4](bug-kb-4.md) | KB-4: one damaged block made a recovery lose intact messages unseen |
-| [bug-ops-702](bug-ops-702.md) | OPS-702: a new member is charged for its predecessor's messages (open) |
+| [bug-ops-702](bug-ops-702.md) | OPS-702: a new member was charged for its predecessor's messages |
 | [bug-ops-705](bug-ops-705.md) | OPS-705: an old publisher's messages were logged but never acknowledged |
 | [bug-core-804](bug-core-804.md) | CORE-804: a second recovery forgot what the first gave up |
 | [bug-core-803](bug-core-803.md) | CORE-803: an abandoned replacement kept groups from being added |

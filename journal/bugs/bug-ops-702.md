@@ -1,11 +1,14 @@
-# OPS-702: a new member is charged for its predecessor's messages (open)
+# OPS-702: a new member was charged for its predecessor's messages
 
 **Found by.** A model that tested the operator's tools and had not written them.
 
-**How it shows.** A member filled its share of 8 MiB and was replaced. The newcomer's first message was refused. Nothing is lost, but a member that is being expelled can shut its successor out for a retention, unless a quorum steps in.
+**How it showed.** A member filled its share of 8 MiB and was replaced. The newcomer's first message was refused. So a member that was being expelled could shut its successor out for a retention.
 
-**Cause.** `RetainedBytes` stores one sum for each seat between two marks, and `Holdings` adds those up by seat.
+**Cause.** `RetainedBytes` stored one sum for each seat between two marks, and `Holdings` added those up by seat. The same held for registers, and for apps of equal names.
 
-**A fix that was not tried** is to store the sums by holder, which changes the log's summaries. The leaver's bytes still lie on the disks, so the members must also agree on room for an eighth share.
+**Fix.** From level 3 each sum also has the epoch of its batches, and only those from the present holder's first epoch on count. To go by the marks' heights would have needed no new field, but thinning merges a mark into the next.
 
-**Test.** `SuccessorTest#theNewcomerIsNotChargedForItsPredecessorsMessages`, marked as expected to fail.
+**Cost.** 8 bytes of memory for each sum, and 4 in the state files once the roster has changed. The leaver's bytes still lie on the disks, so with seven members the shares can add up to 57% of the disk in place of half, until those expire. Only a quorum can bring that about.
+The sums of level 2 have no epoch. So a member that joined under that level is also let off what it had published before the vote for level 3.
+
+**Test.** `SuccessorTest#theNewcomerIsNotChargedForItsPredecessorsMessages` and `LogSummaryTest#aPredecessorsBytesStayApartThroughThinningAndARestart`.

@@ -86,7 +86,6 @@ class SuccessorTest {
     }
 
     @Test
-    @KnownBug("OPS-702")
     void theNewcomerIsNotChargedForItsPredecessorsMessages() {
         var used = new MemoryGroup(7);
         used.createPartitions(1);
@@ -102,6 +101,12 @@ class SuccessorTest {
         used.runFor(SECOND);
 
         assertThat(home.refusals).isEmpty();
+
+        for (int app = 0; app < 9; app++) {
+            home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(11 + app), new byte[Limits.MIB]));
+            used.runFor(10 * SECOND);
+        }
+        assertThat(home.refusals).as("refusals, once it has filled a share of its own").hasSize(1);
     }
 
     /** A connection brings a change of the roster sooner than the governance log does. */

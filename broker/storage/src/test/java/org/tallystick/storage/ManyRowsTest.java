@@ -67,7 +67,7 @@ class ManyRowsTest {
     /** As a replica counts it, which is also what it would count after a restart. */
     private long charged() {
         var byMember = new long[SampleRecords.SEAT.size()];
-        summary.addRetainedTo(byMember, 1);
+        summary.addRetainedTo(byMember, 1, new int[byMember.length]);
         for (int member = 0; member < byMember.length; member++) {
             assertThat(holdings.retainedBytes(member)).isEqualTo(byMember[member]);
         }

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.ledger.log.FormatLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -159,8 +160,12 @@ public final class Partitions {
     private List<Partition> create(Batch batch) {
         var created = new ArrayList<Partition>();
         int groupsBefore = catalog.roster().groups().size();
+        int epochAndLevel = catalog.roster().epoch() + catalog.level();
         List<Placement> placed = catalog.apply(batch);
         catalog.requireKnownLevel();
+        if (catalog.level() >= FormatLevel.THIRD && catalog.roster().epoch() + catalog.level() != epochAndLevel) {
+            shared.holdings().countFrom(catalog.roster().seatHistory().firstEpochsOfHolders(), all.stream().map(each -> each.chain));
+        }
         for (Topic changed : catalog.changedAtHead()) {
             changed.placements().stream()
                     .flatMapToInt(placement -> placement.partitionsIn(seat.groupId()))

@@ -51,6 +51,7 @@ public final class LogSummary implements Encodable {
     private static final int HAS_APPS = 2;
     private static final int HAS_STEPS = 4;
     private static final int IS_WATCHED = 8;
+    private static final int HAS_EPOCHS = 16;
 
     private final Accumulator history;
 
@@ -195,14 +196,14 @@ public final class LogSummary implements Encodable {
         return lastRemoval;
     }
 
-    /** Adds to each member's total, or with a sign of -1 takes from it, what its apps have above the trim point. */
-    public void addRetainedTo(long[] bytesByMember, int sign) {
-        retained.addTo(bytesByMember, sign);
+    /** Adds to each member's total, or with a sign of -1 takes from it, what its apps have above the trim point, from its first epoch on. */
+    public void addRetainedTo(long[] bytesByMember, int sign, int[] firstEpochs) {
+        retained.addTo(bytesByMember, sign, firstEpochs);
     }
 
     /** Tells about how much each app has above the trim point, in parts. The app is named as in a row's key. */
-    public void forEachAppsBytes(LongLongConsumer appAndBytes) {
-        retainedByApps.forEach(appAndBytes);
+    public void forEachAppsBytes(int[] firstEpochs, LongLongConsumer appAndBytes) {
+        retainedByApps.forEachApp(firstEpochs, appAndBytes);
     }
 
     /** The size of the batches of records that a move of the trim point to there would drop. */
@@ -535,7 +536,7 @@ public final class LogSummary implements Encodable {
         summary.lastRemoval = RowRemoval.read(in);
         int flags = in.u8();
         MalformedException.require(
-                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | IS_WATCHED), "a log's summary has an unknown flag");
+                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | IS_WATCHED | HAS_EPOCHS), "a log's summary has an unknown flag");
         summary.lacksMarks = (flags & LACKS_MARKS) != 0;
         summary.isWatched = (flags & IS_WATCHED) != 0;
         if ((flags & HAS_APPS) != 0) {
@@ -545,6 +546,10 @@ public final class LogSummary implements Encodable {
             summary.steppedMillis = in.i64();
             summary.longestStepMillis = in.u64();
             summary.trimPoints.readSteps(in);
+        }
+        if ((flags & HAS_EPOCHS) != 0) {
+            summary.retained.readEpochs(in);
+            summary.retainedByApps.readEpochs(in);
         }
         return summary;
     }
@@ -565,6 +570,7 @@ public final class LogSummary implements Encodable {
                 .put(lastRemoval)
                 .u8((lacksMarks ? LACKS_MARKS : 0)
                         | (retainedByApps.isEmpty() ? 0 : HAS_APPS)
+                        | (retained.hasEpochs() ? HAS_EPOCHS : 0)
                         | (hasSteps ? HAS_STEPS : 0)
                         | (isWatched ? IS_WATCHED : 0));
         if (!retainedByApps.isEmpty()) {
@@ -573,6 +579,10 @@ public final class LogSummary implements Encodable {
         if (hasSteps) {
             out.i64(steppedMillis).i64(longestStepMillis);
             trimPoints.writeSteps(out);
+        }
+        if (retained.hasEpochs()) {
+            retained.writeEpochs(out);
+            retainedByApps.writeEpochs(out);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.durable;
 
+import org.tallystick.ledger.log.FormatLevel;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
@@ -33,11 +34,12 @@ public final class RetainedBytes {
     private static final int MAX_SUMS = 1 << 21;
     private static final long AFTER_LAST_MARK = Long.MAX_VALUE;
 
-    // A sum's fields: the height of the mark that covers it, the member or app that pays, and the bytes.
+    // A sum's fields: the height of the mark that covers it, the member or app that pays, the bytes, and the epoch of their batches.
     private static final int MARK = 0;
     private static final int PAYER = 1;
     private static final int BYTES = 2;
-    private static final int FIELDS = 3;
+    private static final int EPOCH = 3;
+    private static final int FIELDS = 4;
 
     /** Oldest first, in one array for the same reason as the marks. */
     private long[] sums;
@@ -75,6 +77,7 @@ public final class RetainedBytes {
         for (int i = 0; i < batch.sliceCount(); i++) {
             add(
                     AFTER_LAST_MARK,
+                    epochOf(batch),
                     batch.rowKeyOf(i).member(),
                     costOf(batch.partition(), batch.firstSequenceOf(i), batch.sizeBytesOf(i)) + tableBytesPerSlice);
         }
@@ -94,22 +97,29 @@ public final class RetainedBytes {
             long bytes = (to / SAMPLE_BYTES - from / SAMPLE_BYTES) * SAMPLE_BYTES;
             if (bytes > 0) {
                 long app = batch.rowKeyOf(i).name();
-                add(AFTER_LAST_MARK, app, bytes, alsoTo);
+                add(AFTER_LAST_MARK, epochOf(batch), app, bytes, alsoTo);
             }
             from = to;
         }
     }
 
-    private void add(long mark, long payer, long bytes) {
-        add(mark, payer, bytes, (_, _) -> {});
+    /** It tells who held the seat. The sums of earlier levels were stored without it. */
+    public static int epochOf(BatchOutline batch) {
+        return batch.level() >= FormatLevel.THIRD ? batch.epoch() : 0;
+    }
+
+    private void add(long mark, long epoch, long payer, long bytes) {
+        add(mark, epoch, payer, bytes, (_, _) -> {});
     }
 
     /** @param onChange hears by how much each payer's total changes */
-    private void add(long mark, long payer, long bytes, LongLongConsumer onChange) {
+    private void add(long mark, long epoch, long payer, long bytes, LongLongConsumer onChange) {
         int smallest = -1;
         int ofItsMember = 0;
         for (int at = length - FIELDS; at >= 0 && sums[at + MARK] == mark; at -= FIELDS) {
-            if (sums[at + PAYER] == payer) {
+            if (sums[at + EPOCH] != epoch) {
+                break;
+            } else if (sums[at + PAYER] == payer) {
                 sums[at + BYTES] += bytes;
                 onChange.accept(payer, bytes);
                 return;
@@ -127,12 +137,17 @@ public final class RetainedBytes {
             System.arraycopy(sums, smallest + FIELDS, sums, smallest, length - smallest);
         }
         onChange.accept(payer, bytes);
+        append(mark, epoch, payer, bytes);
+    }
+
+    private void append(long mark, long epoch, long payer, long bytes) {
         if (length == sums.length) {
             sums = Arrays.copyOf(sums, 2 * length + FIELDS);
         }
         sums[length + MARK] = mark;
         sums[length + PAYER] = payer;
         sums[length + BYTES] = bytes;
+        sums[length + EPOCH] = epoch;
         length += FIELDS;
     }
 
@@ -151,7 +166,7 @@ public final class RetainedBytes {
             length -= FIELDS;
         }
         for (int at = length; at < end; at += FIELDS) {
-            add(height, sums[at + PAYER], sums[at + BYTES]);
+            add(height, sums[at + EPOCH], sums[at + PAYER], sums[at + BYTES]);
         }
     }
 
@@ -162,7 +177,7 @@ public final class RetainedBytes {
             length -= FIELDS;
         }
         for (int at = length; at < end; at += FIELDS) {
-            add(Math.max(nextHeight, sums[at + MARK]), sums[at + PAYER], sums[at + BYTES]);
+            add(Math.max(nextHeight, sums[at + MARK]), sums[at + EPOCH], sums[at + PAYER], sums[at + BYTES]);
         }
     }
 
@@ -176,15 +191,36 @@ public final class RetainedBytes {
         sums = gone > 0 && length == 0 ? new long[0] : sums;
     }
 
-    void addTo(long[] byMember, int sign) {
+    /** @param firstEpochs by member. What is older is left out */
+    void addTo(long[] byMember, int sign, int[] firstEpochs) {
         for (int at = 0; at < length; at += FIELDS) {
-            byMember[(int) sums[at + PAYER]] += sign * sums[at + BYTES];
+            int member = (int) sums[at + PAYER];
+            byMember[member] += sums[at + EPOCH] >= firstEpochs[member] ? sign * sums[at + BYTES] : 0;
         }
     }
 
-    void forEach(LongLongConsumer payerAndBytes) {
+    void forEachApp(int[] firstEpochs, LongLongConsumer appAndBytes) {
         for (int at = 0; at < length; at += FIELDS) {
-            payerAndBytes.accept(sums[at + PAYER], sums[at + BYTES]);
+            if (sums[at + EPOCH] >= firstEpochs[RowKey.memberIn(sums[at + PAYER])]) {
+                appAndBytes.accept(sums[at + PAYER], sums[at + BYTES]);
+            }
+        }
+    }
+
+    /** Epochs never fall along a log. */
+    boolean hasEpochs() {
+        return length > 0 && sums[length - FIELDS + EPOCH] > 0;
+    }
+
+    void readEpochs(ByteReader in) {
+        for (int at = 0; at < length; at += FIELDS) {
+            sums[at + EPOCH] = in.u32();
+        }
+    }
+
+    void writeEpochs(ByteWriter out) {
+        for (int at = 0; at < length; at += FIELDS) {
+            out.u32((int) sums[at + EPOCH]);
         }
     }
 
@@ -202,7 +238,7 @@ public final class RetainedBytes {
     static RetainedBytes read(ByteReader in, ToLongFunction<ByteReader> payer) {
         var retained = new RetainedBytes();
         in.list(MAX_SUMS, sum -> new long[] {sum.i64(), payer.applyAsLong(sum), sum.u64()})
-                .forEach(sum -> retained.add(sum[MARK], sum[PAYER], sum[BYTES]));
+                .forEach(sum -> retained.append(sum[MARK], 0, sum[PAYER], sum[BYTES]));
         return retained;
     }
 

@@ -88,6 +88,10 @@ public final class Chain {
         return summary.bytesFreedBy(trimPoint);
     }
 
+    LogSummary summary() {
+        return summary;
+    }
+
     private LogSummary fullest() {
         return fuller != null ? fuller : summary;
     }

@@ -1,5 +1,8 @@
 package org.tallystick.consensus.rules;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.agrona.collections.IntHashSet;
@@ -21,6 +24,8 @@ public final class Holdings {
     private final long[] uncertifiedBytes;
     private final long[] retainedBytes;
     private final long[] registerBytes;
+    private int[] firstEpochs;
+    private int lastFirstEpoch;
     private final Long2LongCounterMap bytesByApp = new Long2LongCounterMap(0);
     private final LongLongConsumer countForApp = bytesByApp::addAndGet;
     private final Long2LongCounterMap registerBytesByApp = new Long2LongCounterMap(0);
@@ -33,6 +38,18 @@ public final class Holdings {
         uncertifiedBytes = new long[members];
         retainedBytes = new long[members];
         registerBytes = new long[members];
+        firstEpochs = new int[members];
+    }
+
+    /** A member pays for nothing that was logged before the epoch in which it got its seat (P9). */
+    public void countFrom(int[] epochs, Stream<Chain> all) {
+        if (!Arrays.equals(epochs, firstEpochs)) {
+            List<LogSummary> summaries = all.map(Chain::summary).toList();
+            summaries.forEach(this::release);
+            firstEpochs = epochs;
+            lastFirstEpoch = Arrays.stream(epochs).max().orElseThrow();
+            summaries.forEach(this::charge);
+        }
     }
 
     /** Of the batches that are held on this member's word. */
@@ -104,13 +121,13 @@ public final class Holdings {
     }
 
     private void count(LogSummary partition, int sign) {
-        partition.addRetainedTo(retainedBytes, sign);
+        partition.addRetainedTo(retainedBytes, sign, firstEpochs);
         int id = partition.partition();
         if (holdsRegisters(id)) {
-            partition.addRetainedTo(registerBytes, sign);
+            partition.addRetainedTo(registerBytes, sign, firstEpochs);
         }
         LongLongConsumer counter = appCounterOf(id);
-        partition.forEachAppsBytes((app, bytes) -> counter.accept(app, sign * bytes));
+        partition.forEachAppsBytes(firstEpochs, (app, bytes) -> counter.accept(app, sign * bytes));
     }
 
     private LongLongConsumer appCounterOf(int partition) {
@@ -122,7 +139,7 @@ public final class Holdings {
 
     /** Adds a certified batch to its partition's summary, and follows what that does to the sums. */
     public void add(LogSummary partition, Batch batch) {
-        if (batch.checkpoint() != null) {
+        if (batch.checkpoint() != null || RetainedBytes.epochOf(batch) < lastFirstEpoch) {
             release(partition);
             partition.add(batch);
             charge(partition);

@@ -52,6 +52,7 @@ class LogSummaryTest {
     private long now = 1_800_000_000_000L;
     private boolean putsOffTrims;
     private long leaptMillis;
+    private int epoch;
     private int recordBytes = 1000;
     private int level = FormatLevel.LATEST;
 
@@ -292,9 +293,24 @@ class LogSummaryTest {
                 }
             }
             var charged = new long[MEMBERS];
-            summary.addRetainedTo(charged, 1);
+            summary.addRetainedTo(charged, 1, new int[charged.length]);
             assertThat(charged).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void aPredecessorsBytesStayApartThroughThinningAndARestart() {
+        retention = Retention.FOREVER;
+        IntStream.range(0, 100).forEach(_ -> passSecond(true));
+        addCheckpoint();
+        long before = chargedInAll();
+        epoch = 1;
+        IntStream.range(0, 300).forEach(_ -> passSecond(true));
+
+        var charged = new long[MEMBERS];
+        ByteReader.decode(summary.encode(), LogSummary::read).addRetainedTo(charged, 1, new int[] {1, 1, 1});
+
+        assertThat(LongStream.of(charged).sum()).isEqualTo(chargedInAll() - before);
     }
 
     @Test
@@ -325,7 +341,7 @@ class LogSummaryTest {
 
     private long chargedInAll() {
         var charged = new long[MEMBERS];
-        summary.addRetainedTo(charged, 1);
+        summary.addRetainedTo(charged, 1, new int[charged.length]);
         return LongStream.of(charged).sum();
     }
 
@@ -460,7 +476,7 @@ class LogSummaryTest {
             add(Batch.after(
                     head,
                     0,
-                    0,
+                    epoch,
                     now,
                     1,
                     List.of(new Slice(
@@ -492,7 +508,7 @@ class LogSummaryTest {
             due = summary.withItsTrim(due.watchedFor(now - summary.lastCheckpointMillis() - leaptMillis), now, false);
         }
         leaptMillis = 0;
-        add(Batch.checkpointAfter(head, 0, 0, now, 1, putsOffTrims ? due.keepingRecordsAfter(summary.start()) : due));
+        add(Batch.checkpointAfter(head, 0, epoch, now, 1, putsOffTrims ? due.keepingRecordsAfter(summary.start()) : due));
     }
 
     private void add(Batch latest) {

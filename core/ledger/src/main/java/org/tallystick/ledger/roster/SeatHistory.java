@@ -205,6 +205,13 @@ public final class SeatHistory {
         return authorities(member, epoch, false);
     }
 
+    /** By seat, the epoch in which its present holder got it. */
+    public int[] firstEpochsOfHolders() {
+        return IntStream.range(0, founders.size())
+                .map(seat -> firstEpochOf(seat, authoritiesOf(holderIn(epoch(), seat).name()).get(0)))
+                .toArray();
+    }
+
     /** The epoch in which the seat got this authority key, which must be one that it has had. */
     public int firstEpochOf(int member, VerifyingKey authority) {
         return founders.get(member).authority().equals(authority)
