@@ -115,15 +115,16 @@ public final class Checkpoints {
     /** What a leader decides beside the date. */
     private record Choice(long watchedMillis, boolean isWary) {}
 
-    /** The first of level 3 takes back the stride for which a leap could count until then, since the retention may yet be shortened. */
     private long watchedMillis(Partition partition, LogSummary atTip, long governanceHeight, Choice choice) {
         if (partition.id == Catalog.GOVERNANCE_PARTITION
                 || partitions.catalog().levelFor(partition.id, governanceHeight) < FormatLevel.THIRD) {
             return Checkpoint.UNWATCHED;
         }
+        long watchedMillis = Math.max(0, choice.watchedMillis);
+        Retention former = partition.retentionAt(atTip.checkpointedUnder());
         return atTip.isWatched()
-                ? Math.max(0, choice.watchedMillis)
-                : -Ageing.strideMillis(partition.retentionAt(atTip.checkpointedUnder()));
+                ? watchedMillis
+                : Ageing.firstWatchedMillis(former, partition.retentionAt(governanceHeight), watchedMillis);
     }
 
     /** False while it states more time than this replica's {@link Stopwatch} allows. */

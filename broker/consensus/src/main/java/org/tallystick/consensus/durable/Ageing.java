@@ -1,5 +1,6 @@
 package org.tallystick.consensus.durable;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Retention;
 
 /**
@@ -15,8 +16,9 @@ import org.tallystick.ledger.log.Retention;
  * @param uncountedMillis the part of the gap that counts for no mark
  * @param stepMillis the longest step of the rest
  * @param endMillis no mark is put off beyond this time
+ * @param before is applied first
  */
-public record Ageing(long uncountedMillis, long stepMillis, long strideMillis, long endMillis) {
+public record Ageing(long uncountedMillis, long stepMillis, long strideMillis, long endMillis, @Nullable Ageing before) {
     private static final int GAPS_PER_RETENTION = 64;
     private static final int GAPS_PER_BRIEF_RETENTION = 8;
     private static final long MINUTE_MILLIS = 60_000;
@@ -28,12 +30,38 @@ public record Ageing(long uncountedMillis, long stepMillis, long strideMillis, l
     /** The gap before a checkpoint that is taken at its word. */
     static final Ageing NONE = new Ageing(0, 0, 0, Long.MAX_VALUE);
 
+    private Ageing(long uncountedMillis, long stepMillis, long strideMillis, long endMillis) {
+        this(uncountedMillis, stepMillis, strideMillis, endMillis, null);
+    }
+
     /** What a mark remembers of the gaps since it was made. */
     record Age(long markMillis, long longestStepMillis) {}
 
     /** The gap before a checkpoint that states its watched time. */
     static Ageing watched(long fromMillis, long untilMillis, long watchedMillis) {
         return new Ageing(Math.max(0, untilMillis - fromMillis - watchedMillis), 0, 0, untilMillis);
+    }
+
+    /**
+     * What a partition's first such checkpoint states. It takes back the stride for which a leap could count at level 2, since the
+     * retention may yet be shortened. Without a limit by age any leap could, so then only the watched time counts.
+     */
+    public static long firstWatchedMillis(Retention former, Retention present, long watchedMillis) {
+        if (former.equals(present) && present.leastMillis() > 0) {
+            return -strideMillis(present.leastAge());
+        }
+        return former.millis() == Retention.UNLIMITED ? watchedMillis : -strideMillis(former);
+    }
+
+    /** The gap before that one. Up to a least age, marks have aged in that one's shorter strides. */
+    static Ageing firstWatched(long fromMillis, long untilMillis, long watchedMillis, Retention retention) {
+        Ageing takenBack = null;
+        if (watchedMillis >= 0) {
+            takenBack = new Ageing(Retention.UNLIMITED, 0, 0, fromMillis);
+        } else if (retention.leastMillis() > 0) {
+            takenBack = new Ageing(strideMillis(retention), 0, 0, fromMillis - retention.leastMillis());
+        }
+        return new Ageing(Math.max(0, untilMillis - fromMillis - watchedMillis), 0, 0, untilMillis, takenBack);
     }
 
     /** A gap of level 2 that no delay explains is a leap or an outage. It counts for nothing, so any number of those do no harm. */
@@ -49,7 +77,8 @@ public record Ageing(long uncountedMillis, long stepMillis, long strideMillis, l
     }
 
     /** The mark once this gap has passed. */
-    Age after(Age age) {
+    Age after(Age former) {
+        Age age = before == null ? former : before.after(former);
         long excessMillis = Math.max(0, stepMillis - Math.max(strideMillis, age.longestStepMillis));
         return new Age(
                 Math.min(age.markMillis + uncountedMillis + excessMillis, Math.max(age.markMillis, endMillis)),

@@ -317,9 +317,12 @@ public final class LogSummary implements Encodable {
         if (retention.equals(Retention.SHORTEST)) {
             return Ageing.NONE;
         }
-        return watchedMillis == Checkpoint.UNWATCHED
-                ? Ageing.over(timeMillis - lastCheckpointMillis, longestStepUntil(timeMillis), awaitedAge(retention))
-                : Ageing.watched(lastCheckpointMillis, timeMillis, watchedMillis);
+        if (watchedMillis == Checkpoint.UNWATCHED) {
+            return Ageing.over(timeMillis - lastCheckpointMillis, longestStepUntil(timeMillis), awaitedAge(retention));
+        }
+        return isWatched
+                ? Ageing.watched(lastCheckpointMillis, timeMillis, watchedMillis)
+                : Ageing.firstWatched(lastCheckpointMillis, timeMillis, watchedMillis, retention);
     }
 
     private long longestStepUntil(long timeMillis) {
