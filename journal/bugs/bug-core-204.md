@@ -1,12 +1,14 @@
-# CORE-204: a new limit by size frees nothing of a recent load
+# CORE-204: a new limit by size freed nothing of a recent load
 
-**This is open. Found by** a model that tested consensus and governance and had not written them.
+**Found by** a model that tested consensus and governance and had not written them.
 
-**How it shows.** A topic without a limit took 57 MiB within a minute, and was then limited to 2 MiB. It kept all.
+**How it showed.** A topic without a limit took 57 MiB within a minute, and was then limited to 2 MiB. It kept all.
 
-**Cause.** A log is trimmed only to a mark, and without a limit by size those are a minute or 256 MiB apart.
+**Cause.** A log is trimmed only to a mark, and without a limit by size those were a minute or 256 MiB apart.
 
-**What was tried.** From level 3, a checkpoint was also due after 1 MiB of records, or 1 KiB for each row if that was more. The marked test then passed.
-But every busy partition gets more checkpoints, and two cases of `RateQuotasTest` that count heights failed. The other fault tests and the cost in processor time were not checked, so it was left out.
+**Fix.** From level 3 a checkpoint is also due after 1 MiB of records, which is the finest step at which marks are kept. A partition with over 1,024 rows waits for 1 KiB a row, since a checkpoint hashes them all.
+A retention of under 16 minutes is left as it was. To trim between marks was rejected: every voter would have to read old history before it could vote.
 
-**Test.** `LogSummaryTest.aNewSizeLimitAlsoFreesWhatWasLoggedJustBeforeIt` is marked as a known bug.
+**Cost.** A partition that takes over 1 MiB a minute has more checkpoints. The processor time was not measured. Two cases of `RateQuotasTest` took the height for the number of slices, and now count those.
+
+**Test.** `LogSummaryTest.aNewSizeLimitAlsoFreesWhatWasLoggedJustBeforeIt`.

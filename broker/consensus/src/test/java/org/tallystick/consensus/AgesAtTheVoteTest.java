@@ -34,7 +34,7 @@ class AgesAtTheVoteTest {
         IntStream.range(0, 3).forEach(_ -> publish(Limits.MIB));
         assertThat(isTrimmedWithin(300)).isFalse();
 
-        decide(new SetLevel(FormatLevel.THIRD));
+        decide(new SetLevel(FormatLevel.THIRD, true));
 
         assertThat(isTrimmedWithin(1000)).isTrue();
         assertThat(lastLevel()).isEqualTo(FormatLevel.THIRD);
@@ -48,7 +48,7 @@ class AgesAtTheVoteTest {
         publish(Limits.MIB);
         IntStream.range(0, MEMBERS).forEach(member -> exchange.node(0, member).clockErrorMillis = 7_200_000);
         publish(Limits.MIB);
-        decide(new SetLevel(FormatLevel.THIRD));
+        decide(new SetLevel(FormatLevel.THIRD, true));
         assertThat(isTrimmedWithin(hasTimePassed ? 720 : 0)).isFalse();
 
         decide(new SetRetention("topic", new Retention(540_000, Retention.UNLIMITED)));

@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -110,7 +111,7 @@ class RateQuotasTest {
         }
 
         assertThat(secondsWorthLogged(2)).isBetween(4L, 7L);
-        assertThat(witness.height(3)).isEqualTo(100);
+        assertThat(slicesLoggedIn(3)).hasSize(100);
     }
 
     @Test
@@ -122,7 +123,7 @@ class RateQuotasTest {
         group.runFor(SECOND / 20);
         witness.submit(group.firstSlices(GREEDY, 2, IntStream.of(0), new byte[Limits.MIB]));
         group.runFor(5 * SECOND);
-        assertThat(witness.height(2)).isOne();
+        assertThat(slicesLoggedIn(2)).hasSize(1);
 
         liar.isUp = false;
         group.submit(0, 0, 0, List.of(GREEDY), new byte[1]);
@@ -231,11 +232,12 @@ class RateQuotasTest {
     }
 
     private long secondsWorthLogged(int partition) {
+        return slicesLoggedIn(partition).mapToLong(Slice::sizeBytes).sum() / RATE;
+    }
+
+    private Stream<Slice> slicesLoggedIn(int partition) {
         return witness.log.getOrDefault(partition, List.of()).stream()
                         .flatMap(range -> range.batches().stream())
-                        .flatMap(batch -> batch.slices().stream())
-                        .mapToLong(Slice::sizeBytes)
-                        .sum()
-                / RATE;
+                        .flatMap(batch -> batch.slices().stream());
     }
 }

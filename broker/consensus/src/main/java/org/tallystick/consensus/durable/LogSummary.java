@@ -1,5 +1,6 @@
 package org.tallystick.consensus.durable;
 
+import org.tallystick.ledger.log.Limits;
 import java.util.Arrays;
 import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class LogSummary implements Encodable {
     private static final int HAS_STEPS = 4;
     private static final int IS_WATCHED = 8;
     private static final int HAS_EPOCHS = 16;
+    private static final int MARKS_FINELY = 32;
 
     private final Accumulator history;
 
@@ -83,6 +85,9 @@ public final class LogSummary implements Encodable {
 
     /** True if the last checkpoint has stated its watched time. */
     private boolean isWatched;
+
+    /** True if the records that no checkpoint covers end in a topic's batch of level 3 or later. */
+    private boolean marksFinely;
 
     // The epochs of the last batch and of the last checkpoint. Their governance heights do not tell, as those may have
     // been lost.
@@ -140,6 +145,7 @@ public final class LogSummary implements Encodable {
         copy.steppedMillis = steppedMillis;
         copy.longestStepMillis = longestStepMillis;
         copy.isWatched = isWatched;
+        copy.marksFinely = marksFinely;
         copy.epoch = epoch;
         copy.checkpointedIn = checkpointedIn;
         copy.rows = rows;
@@ -247,7 +253,7 @@ public final class LogSummary implements Encodable {
 
     /** False if adding this batch of records will leave {@link #markDueAtMillis} as it is, under a retention with that interval. */
     public boolean movesMarkDue(BatchOutline next, long intervalBytes) {
-        return uncoveredBytes == 0 || uncoveredBytes + next.sizeBytes() >= intervalBytes;
+        return uncoveredBytes == 0 || uncoveredBytes + next.sizeBytes() >= Math.min(intervalBytes, LEAST_STEP_BYTES);
     }
 
     public void add(Batch batch) {
@@ -273,6 +279,7 @@ public final class LogSummary implements Encodable {
             longestStepMillis = longestStepUntil(time);
             steppedMillis = time - lastCheckpointMillis;
         }
+        marksFinely = batch.level() >= FormatLevel.THIRD && batch.partition() != Catalog.GOVERNANCE_PARTITION;
         retainedByApps.addSamples(batch, totalBytes, appAndBytes);
         totalBytes += batch.sizeBytes();
         uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
@@ -303,6 +310,7 @@ public final class LogSummary implements Encodable {
         trimTo(checkpoint.start(), lacksMarks && checkpoint.start().height() < start().height());
         uncoveredBytes = 0;
         uncoveredSinceMillis = 0;
+        marksFinely = false;
         steppedMillis = 0;
         longestStepMillis = 0;
         rows = checkpoint.here().publishers();
@@ -443,8 +451,7 @@ public final class LogSummary implements Encodable {
 
     /** The same, if nothing is to be trimmed. */
     public long markDueAtMillis(Retention retention) {
-        long waitMillis =
-                uncoveredBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis();
+        long waitMillis = uncoveredBytes >= markBytes(retention) ? 0 : retention.checkpointIntervalMillis();
         Retention awaited = awaitedAge(retention);
         boolean isAgeing = Ageing.needsWitnesses(awaited)
                 && lastMarkMillis != NO_MARK
@@ -452,6 +459,16 @@ public final class LogSummary implements Encodable {
         return Math.min(
                 uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE,
                 isAgeing ? witnessDueAtMillis(awaited, retention) : Long.MAX_VALUE);
+    }
+
+    /**
+     * A limit by size may yet be set, and needs marks to trim to. A checkpoint hashes all rows, so each row puts it off. A retention that
+     * is too short for the full slack frees its room soon anyway, and honest clocks can hold its checkpoints up.
+     */
+    private long markBytes(Retention retention) {
+        return marksFinely && retention.clockSlackMillis() == Retention.MAX_CLOCK_SLACK_MILLIS
+                ? Math.min(retention.checkpointIntervalBytes(), Math.max(LEAST_STEP_BYTES, rows * Limits.KIB))
+                : retention.checkpointIntervalBytes();
     }
 
     /** A trim must wait an interval after the last checkpoint. So one that would come just before an expiry comes earlier. */
@@ -539,8 +556,9 @@ public final class LogSummary implements Encodable {
         summary.lastRemoval = RowRemoval.read(in);
         int flags = in.u8();
         MalformedException.require(
-                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | IS_WATCHED | HAS_EPOCHS), "a log's summary has an unknown flag");
+                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | IS_WATCHED | HAS_EPOCHS | MARKS_FINELY), "a log's summary has an unknown flag");
         summary.lacksMarks = (flags & LACKS_MARKS) != 0;
+        summary.marksFinely = (flags & MARKS_FINELY) != 0;
         summary.isWatched = (flags & IS_WATCHED) != 0;
         if ((flags & HAS_APPS) != 0) {
             summary.retainedByApps = RetainedBytes.read(in, ByteReader::i64);
@@ -574,6 +592,7 @@ public final class LogSummary implements Encodable {
                 .u8((lacksMarks ? LACKS_MARKS : 0)
                         | (retainedByApps.isEmpty() ? 0 : HAS_APPS)
                         | (retained.hasEpochs() ? HAS_EPOCHS : 0)
+                        | (marksFinely ? MARKS_FINELY : 0)
                         | (hasSteps ? HAS_STEPS : 0)
                         | (isWatched ? IS_WATCHED : 0));
         if (!retainedByApps.isEmpty()) {

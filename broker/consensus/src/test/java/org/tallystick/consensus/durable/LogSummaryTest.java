@@ -125,7 +125,6 @@ class LogSummaryTest {
     }
 
     @Test
-    @KnownBug("CORE-204")
     void aNewSizeLimitAlsoFreesWhatWasLoggedJustBeforeIt() {
         retention = Retention.DEFAULT;
         recordBytes = 1_000_000;
