@@ -90,7 +90,9 @@ public record NodeConfig(
 
     /** @throws ConfigException if this file, or one that it names, is missing or wrong */
     public static NodeConfig read(Path file) {
-        return JsonFile.read(file, "node configuration", in -> parse(file, in));
+        NodeConfig config = JsonFile.read(file, "node configuration", in -> parse(file, in));
+        RosterStore.requireASoundCopy(config);
+        return config;
     }
 
     /** Names this node's files outside its data folder, which may share a folder with those of other nodes. */

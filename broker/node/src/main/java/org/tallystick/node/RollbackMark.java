@@ -85,14 +85,27 @@ public final class RollbackMark {
         AtomicFile.write(outside, lineOf(0).getBytes(StandardCharsets.ISO_8859_1), AtomicFile.FOR_ALL);
     }
 
+    /** It changes nothing. */
+    boolean showsTheLatestFolder() {
+        try {
+            return follows(read(outside), read(inside).orElse(0));
+        } catch (IOException unreadable) {
+            return false;
+        }
+    }
+
+    /** A crash leaves the mark one step behind. One that is further behind has not followed this folder. */
+    private static boolean follows(OptionalLong mark, long own) {
+        return mark.isPresent() && mark.getAsLong() <= own && mark.getAsLong() >= own - 1;
+    }
+
     /** Returns the state to go on from. If the folder is an old one, the journal first records that it has forgotten votes. */
     public synchronized RecoveredState settle(Store store, RecoveredState stored) {
         try {
             long own = read(inside).orElse(0);
             OptionalLong mark = read(outside);
             boolean isBehindMark = own < mark.orElse(0);
-            // A crash leaves the mark one step behind. One that is further behind has not followed this folder.
-            boolean isOld = isBehindMark || mark.isEmpty() || mark.getAsLong() < own - 1;
+            boolean isOld = !follows(mark, own);
             requireWritable(outside);
             RecoveredState state = isOld ? stored.afterRollback() : stored;
             if (isOld) {

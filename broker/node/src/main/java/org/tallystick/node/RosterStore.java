@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import java.util.Optional;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Files;
@@ -62,9 +63,35 @@ final class RosterStore {
     }
 
     private static Roster laterOf(Roster configured, Path file) {
-        Roster kept = Files.exists(file) ? RosterFile.read(file) : configured;
+        Roster kept = soundIn(file).orElse(configured);
         // The store refuses another exchange's folder, and says what to do.
         return kept.exchange().equals(configured.exchange()) ? configured.mergedWith(kept) : configured;
+    }
+
+    private static Optional<Roster> soundIn(Path file) {
+        try {
+            return Optional.of(RosterFile.read(file));
+        } catch (ConfigException missingOrDamaged) {
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * A damaged copy may have been of a later epoch than the configured roster. One beside the mark or the keys can stand in for it, and
+     * so can the data folder's, unless that has been restored (P7).
+     */
+    static void requireASoundCopy(NodeConfig config) {
+        Path inData = config.dataFolder().resolve(FILE);
+        List<Path> damaged = Stream.concat(Stream.of(inData), config.rosterCopies().stream())
+                .filter(file -> Files.exists(file) && soundIn(file).isEmpty())
+                .toList();
+        if (!damaged.isEmpty()
+                && config.rosterCopies().stream().allMatch(copy -> soundIn(copy).isEmpty())
+                && (soundIn(inData).isEmpty() || !new RollbackMark(config, _ -> {}).showsTheLatestFolder())) {
+            throw new ConfigException("This node has kept its latest roster in " + damaged
+                    + ", which it cannot read, so it may not know that keys have been retired. No data was changed. Run `tally roster update "
+                    + config.rosterFile() + "`, and then delete what it cannot read.");
+        }
     }
 
     /** The keys may lie where the node cannot write. */
@@ -78,7 +105,12 @@ final class RosterStore {
     }
 
     private static void keepIfLater(Roster roster, Path file) {
-        if (roster.epoch() > (Files.exists(file) ? RosterFile.read(file).epoch() : 0)) {
+        Optional<Roster> kept = soundIn(file);
+        boolean isDamaged = kept.isEmpty() && Files.exists(file);
+        if (isDamaged) {
+            LOG.warn("{} is damaged, and is written anew from another copy. Check the disk.", file);
+        }
+        if (isDamaged || roster.epoch() > kept.map(Roster::epoch).orElse(0)) {
             RosterFile.write(file, roster);
         }
     }

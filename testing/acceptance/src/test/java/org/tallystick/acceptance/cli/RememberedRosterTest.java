@@ -1,5 +1,9 @@
 package org.tallystick.acceptance.cli;
 
+import java.util.List;
+import org.tallystick.node.RollbackMark;
+import org.tallystick.config.RosterFile;
+import org.tallystick.node.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -30,6 +34,33 @@ class RememberedRosterTest {
 
             Files.writeString(Path.of(profile + ".roster"), "damaged");
             assertThat(epochAtTheStart(profile)).isZero();
+        }
+    }
+
+    @Test
+    void aNodeMendsADamagedCopyFromAnyThatIsSurelyTheLatest(@TempDir Path folder) throws IOException {
+        try (var exchange = new SmallExchange(folder)) {
+            exchange.rotateNodeKeys(1);
+            exchange.nodes.node(0).stop();
+            NodeConfig config = NodeConfig.read(exchange.files.configFile(0));
+
+            for (List<Path> copies : List.of(config.rosterCopies(), List.of(config.dataFolder().resolve("roster.json")))) {
+                damage(copies);
+                exchange.nodes.node(0).start();
+                exchange.nodes.awaitCurrent(0);
+                exchange.nodes.node(0).stop();
+                assertThat(copies).allMatch(copy -> RosterFile.read(copy).epoch() == 1);
+            }
+
+            damage(config.rosterCopies());
+            Files.delete(RollbackMark.fileOf(config));
+            exchange.tally("node --check " + config.file()).failedSaying("cannot read", "tally roster update");
+        }
+    }
+
+    private static void damage(List<Path> files) throws IOException {
+        for (Path file : files) {
+            Files.writeString(file, "damaged");
         }
     }
 
