@@ -691,6 +691,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-404](bug-ops-404.md) | OPS-404: a recovery read each store only up to its first gap |
 | [bug-ops-407](bug-ops-407.md) | OPS-407: one change of keys made a recovery ignore the stored governance log |
 | [bug-rev-7](bug-rev-7.md) | REV-7: the simulator excused or undid damage to cold history |
+| [bug-ops-1006](bug-ops-1006.md) | OPS-1006: a node of level 1 that had rotated its key refused the upgrade |
+| [bug-ops-1004](bug-ops-1004.md) | OPS-1004: the checks passed a data folder that had lost its stamp |
 | [bug-new-disks-102](bug-new-disks-102.md) | NEW-DISKS-102: a damaged copy of the roster stopped a node's start |
 | [bug-new-disks-101](bug-new-disks-101.md) | NEW-DISKS-101: the vote for level 3 started the ages of some topics anew |
 | [bug-ops-1003](bug-ops-1003.md) | OPS-1003: rot in a journal made a recovery erase all later messages, and show no loss |

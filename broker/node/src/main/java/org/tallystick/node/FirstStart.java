@@ -162,8 +162,7 @@ public final class FirstStart {
                     .max()
                     .orElse(0);
             return changedMillis(stamp) < loggedMillis
-                    && Files.exists(config.keyFile())
-                    && changedMillis(config.keyFile()) < loggedMillis;
+&& changedMillis(config.keyFileInUse()) < loggedMillis;
         } finally {
             Folders.delete(scratch);
         }

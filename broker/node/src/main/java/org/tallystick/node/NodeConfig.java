@@ -49,6 +49,7 @@ public record NodeConfig(
         Seat seat,
         PrivateKeys keys,
         Path keyFile,
+        Path keyFileInUse,
         Path dataFolder,
         Path markFolder,
         Address peerListen,
@@ -156,7 +157,7 @@ public record NodeConfig(
         requireSeat(in, roster);
         var seat = new Seat(grown, group, in.member("member", roster));
         NodeEntry listed = seat.group().node(seat.member());
-        PrivateKeys keys = listedKeys(in, seat);
+        HeldKeys inUse = listedKeys(in, seat);
         Address peerListen = in.has("peerListen") ? in.address("peerListen") : listed.peerAddress();
         Address clientListen = in.has("clientListen") ? in.address("clientListen") : listed.clientAddress();
         if (peerListen.equals(clientListen)) {
@@ -172,8 +173,9 @@ public record NodeConfig(
                 file,
                 in.path("roster"),
                 seat,
-                keys,
+                inUse.keys,
                 in.path("keys"),
+                inUse.file,
                 in.path("data"),
                 parseMarkFolder(in),
                 peerListen,
@@ -243,23 +245,23 @@ public record NodeConfig(
     }
 
     /** Those of "keys" and "nextKeys" that the roster lists now. */
-    private static PrivateKeys listedKeys(JsonSection in, Seat seat) {
+    private static HeldKeys listedKeys(JsonSection in, Seat seat) {
         List<String> settings = in.has("nextKeys") ? List.of("keys", "nextKeys") : List.of("keys");
-        List<PrivateKeys> held = settings.stream()
+        List<HeldKeys> held = settings.stream()
                 // The old file is to be destroyed as soon as the next is in use.
                 .filter(setting -> settings.size() == 1 || setting.equals("nextKeys") || Files.exists(in.path(setting)))
-                .map(setting -> KeyFile.read(KeyFile.requirePrivate(in.path(setting))))
+                .map(in::path).map(file -> new HeldKeys(file, KeyFile.read(KeyFile.requirePrivate(file))))
                 .toList();
         String node = seat.roster().memberName(seat.member()) + " in group " + seat.groupId();
-        for (PrivateKeys keys : held) {
-            if (keys.publicKeys().equals(seat.group().node(seat.member()).keys())) {
-                return keys;
+        for (HeldKeys each : held) {
+            if (each.keys.publicKeys().equals(seat.group().node(seat.member()).keys())) {
+                return each;
             }
         }
         for (KeyPeriod keyPeriod : seat.roster().keyPeriods(seat.groupId(), seat.member())) {
             if (!keyPeriod.isCurrent()
                     && held.stream()
-                            .anyMatch(keys -> keys.signing().verifyingKey().equals(keyPeriod.key()))) {
+                            .anyMatch(each -> each.keys.signing().verifyingKey().equals(keyPeriod.key()))) {
                 throw new ConfigException(
                         "The members retired this key of " + node + " in epoch " + (keyPeriod.through() + 1)
                                 + ", so this node cannot run with it. Its data is unchanged. If this machine is to go on, set \"nextKeys\""
@@ -272,6 +274,8 @@ public record NodeConfig(
                         + ". Check \"member\", \"group\" and \"roster\". A new key needs the roster that `tally roster update`"
                         + " writes once the change is enacted");
     }
+
+    private record HeldKeys(Path file, PrivateKeys keys) {}
 
     private static Scrubber.Rate parseScrub(JsonSection in) {
         Scrubber.Rate usual = Scrubber.Rate.DEFAULT;

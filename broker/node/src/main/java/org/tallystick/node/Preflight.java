@@ -66,7 +66,7 @@ public final class Preflight {
         }
         try {
             var _ = new FirstStart(config).isDue();
-            if (!Files.exists(config.dataFolder().resolve(FolderStamp.FILE))) {
+            if (!Files.isDirectory(config.dataFolder())) {
                 new ReportMark(config).requireKnownTo(JournalRecord.RecoveryStatus.NONE);
             } else if (!FolderLock.isHeld(config.dataFolder())) {
                 requireOwnContents(config);
@@ -82,10 +82,12 @@ public final class Preflight {
         Path scratch = Files.createTempDirectory("tally-check");
         try {
             try (var disk = OverlayDisk.open(config.dataFolder(), scratch)) {
-                FolderStamp.read(disk).requireOwner(disk, config.seat());
+                FolderStamp.requireClaimable(disk, config.seat());
             }
             var reported = new ReportMark(config);
-            if (reported.exists()) {
+            if (!Files.exists(config.dataFolder().resolve(FolderStamp.FILE))) {
+                reported.requireKnownTo(JournalRecord.RecoveryStatus.NONE);
+            } else if (reported.exists()) {
                 try (var store =
                         new ReadOnlyStore(config.dataFolder(), config.seat().roster(), scratch, _ -> {})) {
                     reported.requireKnownTo(store.history().recovered().recovery());

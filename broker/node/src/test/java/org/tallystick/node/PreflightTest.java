@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import org.tallystick.storage.journal.FolderStamp;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -61,5 +62,8 @@ class PreflightTest {
 
         new NodeRecovery(config, folder.resolve("recovery"), _ -> {}).report(1);
         Preflight.requireFolders(config);
+
+        Files.delete(config.dataFolder().resolve(FolderStamp.FILE));
+        assertThatThrownBy(() -> Preflight.check(config)).hasMessageContaining("stamp is missing");
     }
 }

@@ -1,5 +1,20 @@
 package org.tallystick.node;
 
+import org.tallystick.storage.journal.Checksums;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.storage.journal.FolderStamp;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.ChainHead;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -203,6 +218,34 @@ class RollbackMarkTest {
         putInPlace(backup, config.dataFolder());
 
         assertThat(recovery.report(1).hash()).isNotEqualTo(first.hash());
+    }
+
+    @Test
+    void aFolderOfLevelOneThatLoggedInPlaceIsTheLatestThoughItsOldKeyFileIsGone() throws IOException {
+        Path next = Files.move(config.keyFile(), config.keyFile().resolveSibling("next.key"));
+        Files.writeString(config.file(), Files.readString(config.file()).replace("\"member\"", "\"nextKeys\": \"" + next + "\", \"member\""));
+        config = NodeConfig.read(config.file());
+        Files.delete(FirstStart.permit(config.keyFile()));
+
+        logAtLevelOne(System.currentTimeMillis() + 3_600_000);
+
+        assertThat(startsWithAmnesia()).isFalse();
+    }
+
+    /** The store checks no signature. */
+    private void logAtLevelOne(long timeMillis) throws IOException {
+        ChainHead genesis = ChainHead.genesis(config.seat().roster().exchange(), 1);
+        var empty = new Checkpoint(Snapshot.empty(genesis), Snapshot.empty(genesis), Retention.DEFAULT, RowRemoval.NONE);
+        Batch batch = Batch.checkpointAfter(genesis, 0, 0, timeMillis, 0, empty).atLevel(FormatLevel.FIRST);
+        var certificate = new QuorumProof(Phase.ATTEST, Leaf.of(0, batch), new MerklePath(0, 1, List.of()), List.of());
+        try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
+            store.appendAndSync(List.of(new JournalRecord.Held(batch), new JournalRecord.Adopted(certificate)));
+        }
+        Path stamp = config.dataFolder().resolve(FolderStamp.FILE);
+        byte[] bytes = Files.readAllBytes(stamp);
+        var ofLevelOne = new ByteWriter().raw(bytes, 0, 8).u16(11).raw(bytes, 10, 114);
+        Checksums.append(ofLevelOne, 0);
+        Files.write(stamp, ofLevelOne.toArray());
     }
 
     private boolean startsWithAmnesia() {

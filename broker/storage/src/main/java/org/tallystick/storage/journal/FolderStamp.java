@@ -97,19 +97,31 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
     }
 
     private static FolderStamp create(Disk disk, FolderStamp stamp) throws IOException {
-        NavigableMap<Integer, Long> segments = Segments.sizes(disk);
-        if (segments.values().stream().anyMatch(size -> size > 0)) {
-            throw unknownOwner(disk, "is missing");
-        }
+        requireNoJournal(disk);
         // The first segment comes first, so a stamped folder with no segment has lost it.
-        if (segments.isEmpty()) {
+        if (Segments.sizes(disk).isEmpty()) {
             disk.create(Segments.name(0));
         }
         stamp.writeTo(disk, VERSION);
         return stamp;
     }
 
-    public void requireOwner(Disk disk, Seat seat) {
+    /** Throws as {@link #claim} would, and changes nothing. */
+    public static void requireClaimable(Disk disk, Seat seat) throws IOException {
+        if (disk.list().contains(FILE)) {
+            read(disk).requireOwner(disk, seat);
+        } else {
+            requireNoJournal(disk);
+        }
+    }
+
+    private static void requireNoJournal(Disk disk) throws IOException {
+        if (Segments.sizes(disk).values().stream().anyMatch(size -> size > 0)) {
+            throw unknownOwner(disk, "is missing");
+        }
+    }
+
+    private void requireOwner(Disk disk, Seat seat) {
         if (!exchange.equals(seat.roster().exchange()) || group != seat.groupId() || member != seat.member()) {
             throw new StorageException("""
                     %s says that this data folder belongs to member %d in group %d of exchange %s,
