@@ -59,7 +59,8 @@ class AgesAtTheVoteTest {
 
     /** It waits for the record's checkpoint. */
     private void publish(int bytes) {
-        exchange.node(0, 0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, sequence++, new byte[bytes]));
+        exchange.node(0, 0)
+                .submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, sequence++, new byte[bytes]));
         assertThat(isTrimmedWithin(70)).isFalse();
     }
 
@@ -67,7 +68,8 @@ class AgesAtTheVoteTest {
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(change));
         exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
         for (int voter = 1; voter < MEMBERS; voter++) {
-            exchange.govern(MotionVote.sign(exchange.roster.exchange(), exchange.authorityOf(voter), motion.digest(), voter, true));
+            exchange.govern(MotionVote.sign(
+                    exchange.roster.exchange(), exchange.authorityOf(voter), motion.digest(), voter, true));
         }
     }
 
@@ -76,6 +78,7 @@ class AgesAtTheVoteTest {
     }
 
     private boolean isTrimmedWithin(long seconds) {
-        return exchange.happensWithin(seconds * SECOND, () -> exchange.node(0, 0).isTrimmed(PARTITION));
+        return exchange.happensWithin(
+                seconds * SECOND, () -> exchange.node(0, 0).isTrimmed(PARTITION));
     }
 }

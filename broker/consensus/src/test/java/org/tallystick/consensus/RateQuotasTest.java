@@ -1,6 +1,5 @@
 package org.tallystick.consensus;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
@@ -237,7 +237,7 @@ class RateQuotasTest {
 
     private Stream<Slice> slicesLoggedIn(int partition) {
         return witness.log.getOrDefault(partition, List.of()).stream()
-                        .flatMap(range -> range.batches().stream())
-                        .flatMap(batch -> batch.slices().stream());
+                .flatMap(range -> range.batches().stream())
+                .flatMap(batch -> batch.slices().stream());
     }
 }

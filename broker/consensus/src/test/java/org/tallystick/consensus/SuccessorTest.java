@@ -8,7 +8,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.ChangeSeat;
@@ -106,7 +105,9 @@ class SuccessorTest {
             home.submit(used.firstSlices(SEAT, PARTITION, IntStream.of(11 + app), new byte[Limits.MIB]));
             used.runFor(10 * SECOND);
         }
-        assertThat(home.refusals).as("refusals, once it has filled a share of its own").hasSize(1);
+        assertThat(home.refusals)
+                .as("refusals, once it has filled a share of its own")
+                .hasSize(1);
     }
 
     /** A connection brings a change of the roster sooner than the governance log does. */

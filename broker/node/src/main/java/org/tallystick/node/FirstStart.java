@@ -161,8 +161,7 @@ public final class FirstStart {
                     .mapToLong(id -> logs.head(id).timeMillis())
                     .max()
                     .orElse(0);
-            return changedMillis(stamp) < loggedMillis
-&& changedMillis(config.keyFileInUse()) < loggedMillis;
+            return changedMillis(stamp) < loggedMillis && changedMillis(config.keyFileInUse()) < loggedMillis;
         } finally {
             Folders.delete(scratch);
         }

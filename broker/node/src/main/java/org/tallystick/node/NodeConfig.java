@@ -250,7 +250,8 @@ public record NodeConfig(
         List<HeldKeys> held = settings.stream()
                 // The old file is to be destroyed as soon as the next is in use.
                 .filter(setting -> settings.size() == 1 || setting.equals("nextKeys") || Files.exists(in.path(setting)))
-                .map(in::path).map(file -> new HeldKeys(file, KeyFile.read(KeyFile.requirePrivate(file))))
+                .map(in::path)
+                .map(file -> new HeldKeys(file, KeyFile.read(KeyFile.requirePrivate(file))))
                 .toList();
         String node = seat.roster().memberName(seat.member()) + " in group " + seat.groupId();
         for (HeldKeys each : held) {

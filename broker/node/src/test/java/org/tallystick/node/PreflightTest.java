@@ -1,6 +1,5 @@
 package org.tallystick.node;
 
-import org.tallystick.storage.journal.FolderStamp;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.recovery.NodeRecovery;
 import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.journal.FolderStamp;
 
 /** P9: a node does not start with resources that others could use up. */
 class PreflightTest {

@@ -1,20 +1,5 @@
 package org.tallystick.node;
 
-import org.tallystick.storage.journal.Checksums;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.storage.journal.FolderStamp;
-import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.ledger.crypto.MerklePath;
-import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.log.FormatLevel;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.log.RowRemoval;
-import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.Snapshot;
-import org.tallystick.ledger.log.Checkpoint;
-import org.tallystick.ledger.log.ChainHead;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,10 +13,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.recovery.NodeRecovery;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
+import org.tallystick.storage.journal.Checksums;
+import org.tallystick.storage.journal.FolderStamp;
 
 /** A node knows without a peer that its data folder is an old one, and takes no other folder for one. */
 class RollbackMarkTest {
@@ -223,7 +223,9 @@ class RollbackMarkTest {
     @Test
     void aFolderOfLevelOneThatLoggedInPlaceIsTheLatestThoughItsOldKeyFileIsGone() throws IOException {
         Path next = Files.move(config.keyFile(), config.keyFile().resolveSibling("next.key"));
-        Files.writeString(config.file(), Files.readString(config.file()).replace("\"member\"", "\"nextKeys\": \"" + next + "\", \"member\""));
+        Files.writeString(
+                config.file(),
+                Files.readString(config.file()).replace("\"member\"", "\"nextKeys\": \"" + next + "\", \"member\""));
         config = NodeConfig.read(config.file());
         Files.delete(FirstStart.permit(config.keyFile()));
 
@@ -235,7 +237,8 @@ class RollbackMarkTest {
     /** The store checks no signature. */
     private void logAtLevelOne(long timeMillis) throws IOException {
         ChainHead genesis = ChainHead.genesis(config.seat().roster().exchange(), 1);
-        var empty = new Checkpoint(Snapshot.empty(genesis), Snapshot.empty(genesis), Retention.DEFAULT, RowRemoval.NONE);
+        var empty =
+                new Checkpoint(Snapshot.empty(genesis), Snapshot.empty(genesis), Retention.DEFAULT, RowRemoval.NONE);
         Batch batch = Batch.checkpointAfter(genesis, 0, 0, timeMillis, 0, empty).atLevel(FormatLevel.FIRST);
         var certificate = new QuorumProof(Phase.ATTEST, Leaf.of(0, batch), new MerklePath(0, 1, List.of()), List.of());
         try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {

@@ -1,6 +1,5 @@
 package org.tallystick.storage;
 
-import org.tallystick.ledger.crypto.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -54,7 +54,9 @@ class SetAsideTest {
 
         rot(store.locate(PARTITION, 2).orElseThrow());
 
-        assertThat(setAsideIn(restart()).lock().orElseThrow().batches()).map(Batch::hash).containsExactly(locked.hash());
+        assertThat(setAsideIn(restart()).lock().orElseThrow().batches())
+                .map(Batch::hash)
+                .containsExactly(locked.hash());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.ledger.log.FormatLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,6 +23,7 @@ import org.tallystick.ledger.governance.DecisionGrace;
 import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
@@ -164,7 +164,10 @@ public final class Partitions {
         List<Placement> placed = catalog.apply(batch);
         catalog.requireKnownLevel();
         if (catalog.level() >= FormatLevel.THIRD && catalog.roster().epoch() + catalog.level() != epochAndLevel) {
-            shared.holdings().countFrom(catalog.roster().seatHistory().firstEpochsOfHolders(), all.stream().map(each -> each.chain));
+            shared.holdings()
+                    .countFrom(
+                            catalog.roster().seatHistory().firstEpochsOfHolders(),
+                            all.stream().map(each -> each.chain));
         }
         for (Topic changed : catalog.changedAtHead()) {
             changed.placements().stream()

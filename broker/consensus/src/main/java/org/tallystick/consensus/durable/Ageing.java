@@ -18,7 +18,12 @@ import org.tallystick.ledger.log.Retention;
  * @param endMillis no mark is put off beyond this time
  * @param before is applied first
  */
-public record Ageing(long uncountedMillis, long stepMillis, long strideMillis, long endMillis, @Nullable Ageing before) {
+public record Ageing(
+        long uncountedMillis,
+        long stepMillis,
+        long strideMillis,
+        long endMillis,
+        @Nullable Ageing before) {
     private static final int GAPS_PER_RETENTION = 64;
     private static final int GAPS_PER_BRIEF_RETENTION = 8;
     private static final long MINUTE_MILLIS = 60_000;

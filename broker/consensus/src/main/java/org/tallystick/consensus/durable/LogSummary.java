@@ -1,6 +1,5 @@
 package org.tallystick.consensus.durable;
 
-import org.tallystick.ledger.log.Limits;
 import java.util.Arrays;
 import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ import org.tallystick.ledger.log.BatchOutline;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
@@ -556,7 +556,8 @@ public final class LogSummary implements Encodable {
         summary.lastRemoval = RowRemoval.read(in);
         int flags = in.u8();
         MalformedException.require(
-                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | IS_WATCHED | HAS_EPOCHS | MARKS_FINELY), "a log's summary has an unknown flag");
+                flags <= (LACKS_MARKS | HAS_APPS | HAS_STEPS | IS_WATCHED | HAS_EPOCHS | MARKS_FINELY),
+                "a log's summary has an unknown flag");
         summary.lacksMarks = (flags & LACKS_MARKS) != 0;
         summary.marksFinely = (flags & MARKS_FINELY) != 0;
         summary.isWatched = (flags & IS_WATCHED) != 0;

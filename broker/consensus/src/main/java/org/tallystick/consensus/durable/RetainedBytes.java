@@ -1,6 +1,5 @@
 package org.tallystick.consensus.durable;
 
-import org.tallystick.ledger.log.FormatLevel;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
@@ -9,6 +8,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.BatchOutline;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.Slice;
@@ -34,7 +34,8 @@ public final class RetainedBytes {
     private static final int MAX_SUMS = 1 << 21;
     private static final long AFTER_LAST_MARK = Long.MAX_VALUE;
 
-    // A sum's fields: the height of the mark that covers it, the member or app that pays, the bytes, and the epoch of their batches.
+    // A sum's fields: the height of the mark that covers it, the member or app that pays, the bytes, and the epoch of
+    // their batches.
     private static final int MARK = 0;
     private static final int PAYER = 1;
     private static final int BYTES = 2;

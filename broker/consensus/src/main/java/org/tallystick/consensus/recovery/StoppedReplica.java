@@ -96,7 +96,8 @@ public final class StoppedReplica {
         int partition = end.leaf().partition();
         boolean isOutranked = partitions.stream()
                 .filter(stored -> stored.partition() == partition)
-                .anyMatch(stored -> stored.lock() != null && !end.leaf().outranks(stored.lock().leaf()));
+                .anyMatch(stored -> stored.lock() != null
+                        && !end.leaf().outranks(stored.lock().leaf()));
         if (isOutranked) {
             return false;
         } else if (lock != null) {
@@ -111,7 +112,8 @@ public final class StoppedReplica {
 
     private long certifiedHeightBelow(QuorumProof end) {
         LockChain lock = foundLocks.get(end.leaf().partition());
-        return end.leaf().height() - (lock != null && lock.proof().equals(end) ? lock.batches().size() : 0);
+        return end.leaf().height()
+                - (lock != null && lock.proof().equals(end) ? lock.batches().size() : 0);
     }
 
     public JournalRecord.RecoveryStatus status() {
@@ -265,7 +267,9 @@ public final class StoppedReplica {
                 CertifiedRange next = spares.after(partition, height).orElse(null);
                 if (next == null) {
                     damage.put(
-                            partition, new DamagedHistoryException("Neither this node nor any supply has height " + (height + 1), null));
+                            partition,
+                            new DamagedHistoryException(
+                                    "Neither this node nor any supply has height " + (height + 1), null));
                 } else {
                     out.accept(new SuppliedRange(null, next));
                     height = next.last().height();

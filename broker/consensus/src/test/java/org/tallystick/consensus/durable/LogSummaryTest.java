@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.MerklePath;
@@ -507,7 +506,8 @@ class LogSummaryTest {
             due = summary.withItsTrim(due.watchedFor(now - summary.lastCheckpointMillis() - leaptMillis), now, false);
         }
         leaptMillis = 0;
-        add(Batch.checkpointAfter(head, 0, epoch, now, 1, putsOffTrims ? due.keepingRecordsAfter(summary.start()) : due));
+        add(Batch.checkpointAfter(
+                head, 0, epoch, now, 1, putsOffTrims ? due.keepingRecordsAfter(summary.start()) : due));
     }
 
     private void add(Batch latest) {

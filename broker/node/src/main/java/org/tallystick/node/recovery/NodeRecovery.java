@@ -116,9 +116,11 @@ public final class NodeRecovery {
                     "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
                     "Then send the report to every member all the same, and run `tally recover supply` when `sign` asks for it.");
             if (!cutOff.isEmpty()) {
-                throw new ConfigException("This node's journal was damaged, and holds later batches behind a gap in the partitions with the IDs "
-                        + cutOff + ". Send " + reportFile() + " to every member all the same. Before anybody signs, have every member"
-                        + " run `tally recover supply`, and run it again with their files in the folder.");
+                throw new ConfigException(
+                        "This node's journal was damaged, and holds later batches behind a gap in the partitions with the IDs "
+                                + cutOff + ". Send " + reportFile()
+                                + " to every member all the same. Before anybody signs, have every member"
+                                + " run `tally recover supply`, and run it again with their files in the folder.");
             }
             return new Reported(
                     signed.report().digest(),
@@ -137,7 +139,8 @@ public final class NodeRecovery {
         return onStoppedNode(hasCold, (replica, store, inCold) -> {
             var setAside = new SetAsideHistory(store, seat);
             setAside.addTo(replica);
-            StoppedReplica.Spares others = (partition, height) -> setAside.after(partition, height).or(() -> suppliedAfter(partition, height));
+            StoppedReplica.Spares others =
+                    (partition, height) -> setAside.after(partition, height).or(() -> suppliedAfter(partition, height));
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
                 setAside.putBack(journalOf(store));

@@ -1,7 +1,5 @@
 package org.tallystick.node.recovery;
 
-import java.util.Map;
-import org.tallystick.storage.history.SetAside;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -40,6 +39,7 @@ import org.tallystick.storage.ReadOnlyStore;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.device.StorageException;
 import org.tallystick.storage.history.Remains;
+import org.tallystick.storage.history.SetAside;
 
 /**
  * Reads the intact messages that a signed recovery gives up out of a stopped node's data folder and cold history. No log can hold them,
@@ -117,7 +117,8 @@ public final class Rescue {
             }
             SetAside aside = setAside.get(partition);
             if (aside != null) {
-                sources.add(new Source(aside, keptHeight(partition, aside.end().leaf().view())));
+                sources.add(new Source(
+                        aside, keptHeight(partition, aside.end().leaf().view())));
             }
             if (cold != null) {
                 sources.add(new Source(

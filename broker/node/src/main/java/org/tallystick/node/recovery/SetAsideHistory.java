@@ -40,7 +40,8 @@ final class SetAsideHistory implements StoppedReplica.Spares {
         return store.setAside(proof -> {
             try {
                 verifier.verifyQuorum(
-                        proof.leaf().partition() == Catalog.GOVERNANCE_PARTITION ? GroupTree.ROOT : seat.groupId(), proof);
+                        proof.leaf().partition() == Catalog.GOVERNANCE_PARTITION ? GroupTree.ROOT : seat.groupId(),
+                        proof);
                 return !recovery.givesUp(proof);
             } catch (InvalidProofException e) {
                 return false;
@@ -73,7 +74,9 @@ final class SetAsideHistory implements StoppedReplica.Spares {
         var cutOff = new ArrayList<Integer>();
         for (Map.Entry<Integer, SetAside> next : partitions.entrySet()) {
             boolean isOrderedHere = seat.ordersGovernance() || next.getKey() != Catalog.GOVERNANCE_PARTITION;
-            if (isOrderedHere && replica.addSetAside(next.getValue().end(), next.getValue().lock().orElse(null))) {
+            if (isOrderedHere
+                    && replica.addSetAside(
+                            next.getValue().end(), next.getValue().lock().orElse(null))) {
                 cutOff.add(next.getKey());
             }
         }

@@ -1,6 +1,5 @@
 package org.tallystick.storage.history;
 
-import org.tallystick.storage.journal.FolderStamp;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +25,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.JournalRepair;
 import org.tallystick.storage.journal.Sieve;
 
@@ -56,14 +56,16 @@ public final class SetAside implements Remains {
      *
      * @param counts must check the signatures
      */
-    public static SortedMap<Integer, SetAside> in(Disk disk, FolderStamp stamp, AppNumbers apps, Predicate<QuorumProof> counts)
-            throws IOException {
+    public static SortedMap<Integer, SetAside> in(
+            Disk disk, FolderStamp stamp, AppNumbers apps, Predicate<QuorumProof> counts) throws IOException {
         var sieve = new Sieve(disk, stamp, apps);
         var all = new TreeMap<Integer, SetAside>();
         var finds = new Sieve.Finds() {
             @Override
             public void onBatch(Batch batch, Sieve.Place place) {
-                of(batch.partition()).links.put(batch.hash(), new Link(batch.height(), batch.hash(), batch.parent(), place));
+                of(batch.partition())
+                        .links
+                        .put(batch.hash(), new Link(batch.height(), batch.hash(), batch.parent(), place));
             }
 
             @Override
@@ -86,14 +88,17 @@ public final class SetAside implements Remains {
     private void add(Sieve.Claim claim) {
         claims.add(claim);
         if (claim.phase() == Phase.ATTEST) {
-            certificates.computeIfAbsent(claim.leaf().batchHash(), _ -> new ArrayList<>(1)).add(claim);
+            certificates
+                    .computeIfAbsent(claim.leaf().batchHash(), _ -> new ArrayList<>(1))
+                    .add(claim);
         }
     }
 
     private void findLine() {
-        claims.sort(Collections.reverseOrder(Comparator.comparingLong((Sieve.Claim claim) -> claim.leaf().view())
-                .thenComparingLong(claim -> claim.leaf().height())
-                .thenComparing(Sieve.Claim::phase)));
+        claims.sort(Collections.reverseOrder(
+                Comparator.comparingLong((Sieve.Claim claim) -> claim.leaf().view())
+                        .thenComparingLong(claim -> claim.leaf().height())
+                        .thenComparing(Sieve.Claim::phase)));
         long below = Long.MAX_VALUE;
         for (Sieve.Claim claim : claims) {
             Leaf leaf = claim.leaf();
@@ -133,7 +138,9 @@ public final class SetAside implements Remains {
     public Optional<LockChain> lock() throws IOException {
         var batches = new ArrayList<Batch>();
         for (Link link = links.get(end().leaf().batchHash());
-                link != null && batches.size() < Limits.MAX_RANGE_BATCHES && certificateOf(link.hash).isEmpty();
+                link != null
+                        && batches.size() < Limits.MAX_RANGE_BATCHES
+                        && certificateOf(link.hash).isEmpty();
                 link = links.get(link.parent)) {
             batches.addFirst(sieve.read(link.place));
         }

@@ -3,7 +3,6 @@ package org.tallystick.storage.journal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.NavigableMap;
 import java.util.random.RandomGenerator;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;

@@ -1,14 +1,14 @@
 package org.tallystick.storage.journal;
 
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import org.tallystick.storage.device.BadSectors;
+import java.util.NavigableMap;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.storage.device.ImmutableFile;
-import java.io.IOException;
-import java.util.NavigableMap;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.ImmutableFile;
 
 /** The changes that recovery makes to the files. Each can be interrupted and done again. */
 public final class JournalRepair {
@@ -86,7 +86,8 @@ public final class JournalRepair {
             var copy = new ImmutableFile(disk, prefixAfter(last) + segment, null);
             long size = disk.size(segment);
             for (long at = 0; at < size; at += Limits.MIB) {
-                copy.append(new ByteWriter().raw(BadSectors.readAround(disk, segment, at, (int) Math.min(Limits.MIB, size - at))));
+                copy.append(new ByteWriter()
+                        .raw(BadSectors.readAround(disk, segment, at, (int) Math.min(Limits.MIB, size - at))));
             }
             copy.finish();
         }
@@ -101,12 +102,14 @@ public final class JournalRepair {
     public static List<String> setAsideFiles(Disk disk) throws IOException {
         return disk.list().stream()
                 .filter(file -> file.startsWith(SET_ASIDE_PREFIX))
-                .sorted(Comparator.comparing((String file) -> file.replaceFirst(SET_ASIDE_PREFIX + "(?:[0-9]+-(?=journal))?", "")))
+                .sorted(Comparator.comparing(
+                        (String file) -> file.replaceFirst(SET_ASIDE_PREFIX + "(?:[0-9]+-(?=journal))?", "")))
                 .toList();
     }
 
     private void setAsideAfter(FrameHeader last) throws IOException {
-        for (var later : Segments.sizes(disk).tailMap(Segments.segmentOf(last.end()) + 1).entrySet()) {
+        for (var later :
+                Segments.sizes(disk).tailMap(Segments.segmentOf(last.end()) + 1).entrySet()) {
             if (later.getValue() > 0) {
                 String file = Segments.name(later.getKey());
                 disk.rename(file, prefixAfter(last) + file);

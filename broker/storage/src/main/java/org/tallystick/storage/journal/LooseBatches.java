@@ -1,10 +1,11 @@
 package org.tallystick.storage.journal;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -13,7 +14,6 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Slice;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Unpacks records that lie behind damage, where a replay cannot tell which app a number stands for. A batch's root shows whether the

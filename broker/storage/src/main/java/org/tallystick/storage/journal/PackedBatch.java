@@ -166,7 +166,8 @@ public final class PackedBatch {
      * @param base where in the bytes the reader's positions count from
      * @param app whom the number that has just been read stands for, or null if the slice spells that out
      */
-    static void unpackSlice(byte[] bytes, int base, ByteReader in, int partition, AppNumbers.@Nullable App app, ByteWriter out) {
+    static void unpackSlice(
+            byte[] bytes, int base, ByteReader in, int partition, AppNumbers.@Nullable App app, ByteWriter out) {
         if (app == null) {
             out.put(PublisherId.read(in));
         } else {

@@ -1,6 +1,5 @@
 package org.tallystick.storage.journal;
 
-import org.tallystick.ledger.roster.GroupTree;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
@@ -16,6 +15,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 
@@ -64,7 +64,8 @@ public final class Sieve {
     public void search(String file, Finds finds) throws IOException {
         long size = disk.size(file);
         for (long from = 0; from < size; ) {
-            byte[] bytes = BadSectors.readAround(disk, file, from, (int) Math.min(size - from, WINDOW_BYTES + OVERLAP_BYTES));
+            byte[] bytes =
+                    BadSectors.readAround(disk, file, from, (int) Math.min(size - from, WINDOW_BYTES + OVERLAP_BYTES));
             var window = new Window(file, from, bytes, finds);
             int at = 0;
             while (at < Math.min(bytes.length, WINDOW_BYTES)) {
@@ -140,14 +141,18 @@ public final class Sieve {
                     FrameEntry.Proofs proofs = records.readProofs(bytes, origin, at);
                     proofs.indexes().stream()
                             .forEach(i -> finds.onClaim(new Claim(
-                                    proofs.phase(), proofs.leaves().leaf(i), () -> proofs.byIndex().apply(i))));
+                                    proofs.phase(),
+                                    proofs.leaves().leaf(i),
+                                    () -> proofs.byIndex().apply(i))));
                     return proofs.record().length();
                 }
             } catch (MalformedException none) {
                 // The same byte can begin a single proof.
             }
             try {
-                if (bytes[at] >= 0 && bytes[at] <= Phase.ATTEST.ordinal() && mayName(at + PROOF_HEIGHT_AT, at + PROOF_HASH_AT)) {
+                if (bytes[at] >= 0
+                        && bytes[at] <= Phase.ATTEST.ordinal()
+                        && mayName(at + PROOF_HEIGHT_AT, at + PROOF_HASH_AT)) {
                     QuorumProof proof = QuorumProof.read(LooseBatches.readerAt(bytes, at));
                     if (!proof.votes().isEmpty()) {
                         finds.onClaim(new Claim(proof.phase(), proof.leaf(), () -> proof));

@@ -208,7 +208,8 @@ public final class SeatHistory {
     /** By seat, the epoch in which its present holder got it. */
     public int[] firstEpochsOfHolders() {
         return IntStream.range(0, founders.size())
-                .map(seat -> firstEpochOf(seat, authoritiesOf(holderIn(epoch(), seat).name()).get(0)))
+                .map(seat -> firstEpochOf(
+                        seat, authoritiesOf(holderIn(epoch(), seat).name()).get(0)))
                 .toArray();
     }
 

@@ -1,9 +1,5 @@
 package org.tallystick.acceptance.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tallystick.storage.DataFolder;
-import org.tallystick.node.NodeConfig;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,10 +17,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
+import org.tallystick.storage.DataFolder;
 
 /** Three members of four lose their disks. On the fourth, one block of the first topic has rotted, and the second topic is sound. */
 @Tag("split")
@@ -225,9 +225,12 @@ class RecoveryFromARottenDiskTest {
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
         resume(ALL);
 
-        assertThat(tally("subscribe rotten --from-beginning --max 3").succeeded().lines())
+        assertThat(tally("subscribe rotten --from-beginning --max 3")
+                        .succeeded()
+                        .lines())
                 .containsExactly("rotten message", "second message", "third message");
-        assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines()).containsExactly("sound message");
+        assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines())
+                .containsExactly("sound message");
     }
 
     /** OPS-1003. Nobody else holds the rotten message. */
@@ -245,7 +248,10 @@ class RecoveryFromARottenDiskTest {
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).contains("LOSS  kept to height 1"));
         onNode("rescue --out lost.jsonl", SURVIVOR).succeeded();
 
-        assertThat(Files.readAllLines(folder.resolve("lost.jsonl"))).singleElement().asString().contains("last message");
+        assertThat(Files.readAllLines(folder.resolve("lost.jsonl")))
+                .singleElement()
+                .asString()
+                .contains("last message");
     }
 
     /** Each message gets a certificate of its own, which those members then hold. */

@@ -1,22 +1,22 @@
 package org.tallystick.acceptance.cli;
 
-import java.util.List;
-import org.tallystick.node.RollbackMark;
-import org.tallystick.config.RosterFile;
-import org.tallystick.node.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterFile;
 import org.tallystick.config.RosterMemory;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.RollbackMark;
 
 /** The app keeps the founding roster, and nobody runs {@code roster update} on that. */
 @Timeout(600)
@@ -44,7 +44,8 @@ class RememberedRosterTest {
             exchange.nodes.node(0).stop();
             NodeConfig config = NodeConfig.read(exchange.files.configFile(0));
 
-            for (List<Path> copies : List.of(config.rosterCopies(), List.of(config.dataFolder().resolve("roster.json")))) {
+            for (List<Path> copies :
+                    List.of(config.rosterCopies(), List.of(config.dataFolder().resolve("roster.json")))) {
                 damage(copies);
                 exchange.nodes.node(0).start();
                 exchange.nodes.awaitCurrent(0);
