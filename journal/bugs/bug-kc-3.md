@@ -11,8 +11,11 @@
 **What remains.** Both get the messages up to that first save, as at any takeover. `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGetAMessage` shows that.
 
 It cannot be closed for a lone reader. P5 lets one read on from a single member, so one that is cut off from a quorum cannot hear of a newcomer, and looks dead to it. Either the newcomer starts and both read, or nobody may ever follow a lone reader that has died.
-The other two kinds have leases, but in two topics that may lie in different groups of nodes. A newcomer could look for the other kind's lease. It would then have to wait whenever those nodes are down, which would spread [HIST-204](bug-hist-204.md) to every reader. That was not built.
 
-**Tests.** `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGoOn`, and `FencedReaderTest#aResetStopsASubscriberThatSharesTheTopic`.
+**A shared group and Kafka's members** now keep out of each other's way, by a `RollCall`. The gateway gives a member no offsets while a shared group of that name renews its leases in the topic. A subscriber that joins a name which the gateway has met asks through a register, and fails with `FENCED` if the gateway answers that its consumers read the topic.
+A mark in the table would have outlived a dead gateway, and a beat would have cost every app a write every few seconds.
+This cannot be whole either. A Kafka consumer goes on fetching while its gateway has no quorum, as P5 allows, and that gateway cannot answer. Two that begin within the same round trip can also miss each other. The fence of the saves remains for both cases.
 
-**Cost.** None.
+**Tests.** `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGoOn`, `FencedReaderTest#aResetStopsASubscriberThatSharesTheTopic`, and `#aSharedGroupAndKafkasConsumersOfOneNameTakeTurns`.
+
+**Cost.** A gateway with consumers asks a quorum one more question every 2 s. Under a name that Kafka's consumers have used, a subscriber takes two writes and up to 6 s longer to join, and its app one more publisher ID.

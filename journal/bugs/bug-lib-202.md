@@ -8,8 +8,10 @@
 
 **Fix.** Saves run beside the beats, and a group of over eight beats less often, down to every 4 s.
 
-**What remains.** All still take turns at one register, so sixteen can be too many for sites that are much further apart. A register for each seat would be unknown to subscribers of level 2.
+**Further apart.** All still took turns at one register, so sixteen lost their leases with 100 ms between the members. Each entry now states its own lease. `LeaseLength` derives that from the number of subscribers and the quickest read of the register, so that the register is in use for half of the time.
+Such a subscriber still looks every few seconds, but writes only to change its share, or when a third of its lease has passed. A register for each seat would have taken sixteen publisher IDs for good.
+Subscribers of level 2 would drop such an entry early, so this holds from level 3.
 
-**Tests.** That of HIST-204 shows the first. `DistantGroupTest` shows what remains, in simulated time.
+**Tests.** That of HIST-204, and `DistantGroupTest`, in simulated time.
 
-**Cost.** A large group is slower to notice a join.
+**Cost.** A large group is slower to notice a join. If it is also far away, a dead subscriber's partitions wait for up to two minutes.

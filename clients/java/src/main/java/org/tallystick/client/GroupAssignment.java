@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,8 +27,24 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     private static final GroupAssignment EMPTY = new GroupAssignment(0, List.of());
     private static final int FORMAT = 1;
 
-    /** @param beat rises with each write that its subscriber attempts */
+    /** @param beat differs for each write that its subscriber attempts */
     record Entry(long subscriber, long beat, BitSet partitions) implements Encodable {
+        private static final int COUNT_BITS = 48;
+
+        /** Above the count are the seconds by which the leases last longer than usual. */
+        static long beatOf(long count, Duration lease) {
+            return (lease.minus(PartitionLeases.LENGTH).toSeconds() << COUNT_BITS) | count;
+        }
+
+        /** It may be dropped once it has been seen unchanged for longer. */
+        Duration silence() {
+            return PartitionLeases.LENGTH.plus(extension()).plusSeconds(2);
+        }
+
+        Duration extension() {
+            return Duration.ofSeconds((beat >>> COUNT_BITS) & 0xff);
+        }
+
         private static Entry read(ByteReader in) {
             return new Entry(in.i64(), in.u64(), BitSet.valueOf(in.bytes(Limits.MIB)));
         }

@@ -38,7 +38,6 @@ final class GroupMembership {
     private static final System.Logger LOG = System.getLogger(GroupSubscriber.class.getName());
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private static final Duration SILENCE = PartitionLeases.LENGTH.plusSeconds(2);
     private static final Duration BEAT = Duration.ofSeconds(2);
 
     /** The pause between two writes, for each other subscriber. It leaves them the time to read a register and write it. */
@@ -70,6 +69,7 @@ final class GroupMembership {
     private final Start otherwise;
     private final Register register;
     private final SavedPositions positions;
+    private final LeaseLength leaseLength;
     private final Thread thread;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Runnable stop;
@@ -91,6 +91,13 @@ final class GroupMembership {
     private long beatAtNanos = System.nanoTime();
     private long saveAtNanos = System.nanoTime();
     private @Nullable Write writing;
+
+    /** Since it last lost its partitions. */
+    private boolean hasCalledTheRoll;
+
+    /** Whether another's long lease is half over. It then gets the next turns, until it is nearly over. */
+    private boolean isAnotherOverdue;
+
     private long beats;
     private int others;
 
@@ -104,11 +111,16 @@ final class GroupMembership {
         this.group = group;
         this.topic = topic;
         this.otherwise = otherwise;
-        register = new Register(client, "subscribers/" + topic + "/" + group, Register.Kind.BRIEF_AND_APP_WIDE);
+        register = registerOf(client, group, topic);
         positions = new SavedPositions(client, group, onWarning, this::requireLeases);
+        leaseLength = new LeaseLength(client);
         thread = new Thread(this::run, "tallystick-group");
         thread.setDaemon(true);
         stop = thread::interrupt;
+    }
+
+    static Register registerOf(TallyClient client, String group, String topic) {
+        return new Register(client, "subscribers/" + topic + "/" + group, Register.Kind.BRIEF_AND_APP_WIDE);
     }
 
     static GroupMembership begin(
@@ -248,17 +260,26 @@ final class GroupMembership {
 
     private void beat() throws InterruptedException, ExecutionException {
         Topic found = client.knownTopic(topic).get();
+        if (!hasCalledTheRoll) {
+            requireNoKafkaConsumers();
+            hasCalledTheRoll = true;
+        }
         if (!hasStarts) {
             positions.begin(found, otherwise).get();
             hasStarts = true;
             // Not on this thread, which the application must not hold up.
             started.completeAsync(() -> null);
         }
+        long turnBeganAtNanos = System.nanoTime();
         Register.Version version = look();
+        leaseLength.onLook(System.nanoTime() - turnBeganAtNanos);
         GroupAssignment before = withoutTheSilent(GroupAssignment.decode(version.value()));
         BitSet listed = before.partitionsOf(id);
         if (leases.held().stream().anyMatch(index -> !listed.get(index))) {
             leases.loseAll(dropped());
+            hasCalledTheRoll = false;
+            beatAtNanos = System.nanoTime();
+            return;
         }
         if (!before.hasRoomFor(id)) {
             if (!unheard.isEmpty()) {
@@ -270,11 +291,23 @@ final class GroupMembership {
                             + " already. For more, use Kafka's consumers through the gateway.");
         }
         BitSet kept = leases.held();
-        GroupAssignment after = before.renewedBy(id, ++beats, kept, found.partitionCount());
+        Duration lease = leaseLength.among(others + 1);
+        GroupAssignment after =
+                before.renewedBy(id, GroupAssignment.Entry.beatOf(++beats, lease), kept, found.partitionCount());
+        if (leases.needNoRenewalFor(after.shareOf(id), lease)
+                && after.partitionsOf(id).equals(listed)
+                && kept.equals(listed)) {
+            isSettled = kept.cardinality() == after.shareOf(id) && unheard.isEmpty();
+            return;
+        }
+        if (isAnotherOverdue && (kept.isEmpty() || leases.areYoung())) {
+            return;
+        }
         long beganAtNanos = System.nanoTime();
         long beganAtMillis = System.currentTimeMillis();
+        leases.endWithin(lease);
         register.replace(version, after.encode()).get();
-        leases.renew(beganAtNanos, beganAtMillis, after.shareOf(id));
+        leases.renew(beganAtNanos, beganAtMillis, lease, after.shareOf(id));
 
         takeUp(
                 found,
@@ -286,6 +319,17 @@ final class GroupMembership {
         isSettled = hasItsShare && unheard.isEmpty();
         if (!hasItsShare) {
             beatAtNanos = System.nanoTime() + Math.min(BEAT.toNanos(), pauseNanos(Math.max(1, others)));
+        }
+    }
+
+    private void requireNoKafkaConsumers() throws InterruptedException, ExecutionException {
+        try (var rollCall = new RollCall(client)) {
+            if (rollCall.isReadByKafkasConsumers(new RollCall.Reading(group, topic))) {
+                throw new ClientException(
+                        Failure.FENCED,
+                        "Kafka's consumers of the group '" + group + "' are reading " + topic
+                                + ". Let one kind of reader use the name: stop them, and join again once they have left or timed out.");
+            }
         }
     }
 
@@ -309,12 +353,16 @@ final class GroupMembership {
                 found.without(entry -> entry.subscriber() == id).entries();
         others = theirs.size();
         firstSeenAtNanos.keySet().retainAll(theirs);
+        isAnotherOverdue = false;
         var silent = new HashSet<GroupAssignment.Entry>();
         for (GroupAssignment.Entry entry : theirs) {
             long silenceNanos = nowNanos - firstSeenAtNanos.computeIfAbsent(entry, any -> nowNanos);
-            if (silenceNanos > SILENCE.toNanos()) {
+            isAnotherOverdue |= silenceNanos > entry.extension().toNanos() / 2
+                    && silenceNanos < entry.extension().toNanos();
+            if (silenceNanos > entry.silence().toNanos()) {
                 silent.add(entry);
-            } else if (!known.contains(entry.subscriber()) || silenceNanos > 2 * beatNanos()) {
+            } else if (!known.contains(entry.subscriber())
+                    || silenceNanos > 2 * beatNanos() + entry.extension().toNanos()) {
                 unheard.add(entry);
             }
         }
@@ -365,6 +413,7 @@ final class GroupMembership {
 
     private void withdraw() throws InterruptedException, ExecutionException {
         leases.loseAll(dropped());
+        hasCalledTheRoll = false;
         Register.Version version = look();
         GroupAssignment before = GroupAssignment.decode(version.value());
         GroupAssignment after = before.without(entry -> entry.subscriber() == id);

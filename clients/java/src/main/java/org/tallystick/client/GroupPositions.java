@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -278,6 +279,14 @@ public final class GroupPositions {
                                         ? topic.partitionCount()
                                         : topic.placementOf(index).firstIndex())
                         .anyMatch(hasPosition);
+    }
+
+    /** Where its Kafka consumers are known to read from in a partition without a position. */
+    OptionalLong uncommittedStartIn(TopicPartition partition) {
+        long noted = numberOf(TableNote.ofRunFrom(group, partition));
+        return noted > 0 || numberOf(TableNote.ofStartsAtARecord(group, partition.topic())) > 0
+                ? OptionalLong.of(Math.max(0, noted - 1))
+                : OptionalLong.empty();
     }
 
     List<TopicPartition> withoutPosition(Collection<TopicPartition> partitions) {

@@ -55,8 +55,12 @@ public final class LagMeter {
                         .flatMap(topic -> Stream.concat(
                                 begun.stream(),
                                 IntStream.range(0, topic.partitionCount())
-                                        .filter(index -> positions.isAddedSince(name, topic, index))
-                                        .mapToObj(index -> new TopicPartition(name, index))))
+                                        .mapToObj(index -> new TopicPartition(name, index))
+                                        .filter(other -> positions.in(other) == null)
+                                        .filter(other -> positions.isAddedSince(name, topic, other.partition())
+                                                || positions
+                                                        .uncommittedStartIn(other)
+                                                        .isPresent())))
                         .toList())
                 .exceptionally(error -> begun);
     }
@@ -64,7 +68,7 @@ public final class LagMeter {
     private CompletableFuture<GroupLag> in(TopicPartition named, String app, String group, GroupPositions positions) {
         var partition = new TopicPartition(topicBehind(named.topic()), named.partition());
         Bookmark bookmark = positions.in(named);
-        long offset = bookmark == null ? 0 : bookmark.nextOffset();
+        long offset = bookmark == null ? positions.uncommittedStartIn(named).orElse(0) : bookmark.nextOffset();
         long recovery = positions.recoveryOf(named);
         boolean awaitsItsStart = recovery == CommitFacts.UNKNOWN_RECOVERY && !positions.isBareCommit(named);
         var unknown = new GroupLag(app, group, named, offset, OptionalLong.empty());

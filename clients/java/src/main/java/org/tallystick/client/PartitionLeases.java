@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.tallystick.client.model.TopicPartition;
  * {@link GroupMembership}. Thread-safe.
  */
 final class PartitionLeases {
-    /** From before the write that renews them. The others wait longer, from when they first see that write. */
+    /** The usual one, from before the write that renews them. The others wait longer, from when they first see that write. */
     static final Duration LENGTH = Duration.ofSeconds(8);
 
     /** One spell for which a partition is held. Messages from an earlier one are not handed over. */
@@ -58,21 +59,40 @@ final class PartitionLeases {
 
     private int share;
     private boolean isRenewed;
+    private Duration length = LENGTH;
     private long renewedAtNanos;
     private long renewedAtMillis;
 
     /** The monotonic clock stands still while the machine is suspended, and the wall clock can be set back. So both must agree. */
     synchronized boolean areValid() {
         return isRenewed
-                && System.nanoTime() - renewedAtNanos < LENGTH.toNanos()
-                && System.currentTimeMillis() - renewedAtMillis < LENGTH.toMillis();
+                && System.nanoTime() - renewedAtNanos < length.toNanos()
+                && System.currentTimeMillis() - renewedAtMillis < length.toMillis();
     }
 
-    synchronized void renew(long beganAtNanos, long beganAtMillis, int fairShare) {
+    synchronized void renew(long beganAtNanos, long beganAtMillis, Duration lasting, int fairShare) {
+        length = lasting;
         isRenewed = true;
         renewedAtNanos = beganAtNanos;
         renewedAtMillis = beganAtMillis;
         share = fairShare;
+    }
+
+    /** Call it before a write that states this length, since that may be logged whatever its outcome. */
+    synchronized void endWithin(Duration stated) {
+        length = Collections.min(List.of(length, stated.plusNanos(Math.max(0, System.nanoTime() - renewedAtNanos))));
+    }
+
+    /** True in the first third of leases that last longer than usual, while the share stays the same and their length will do. */
+    synchronized boolean needNoRenewalFor(int fairShare, Duration wanted) {
+        return areYoung()
+                && share == fairShare
+                && !wanted.equals(LENGTH)
+                && wanted.dividedBy(2).compareTo(length) < 0;
+    }
+
+    synchronized boolean areYoung() {
+        return areValid() && System.nanoTime() - renewedAtNanos < length.toNanos() / 3;
     }
 
     synchronized void add(TopicPartition partition, Start start) {

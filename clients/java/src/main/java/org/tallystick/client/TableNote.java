@@ -55,6 +55,16 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         return new TableNote(Kind.FIRST_START, group, topic, "@" + groupOfNodes);
     }
 
+    /** The group's members begin at a record of the topic where they have no offset, and not at the end. */
+    public static TableNote ofStartsAtARecord(String group, String topic) {
+        return new TableNote(Kind.FIRST_START, group, topic, "#");
+    }
+
+    /** Kafka's consumers have gone on from the positions of the group's native reader. */
+    public static TableNote ofStartAfterAReader(String group) {
+        return new TableNote(Kind.FIRST_START, group, "", "");
+    }
+
     /** Like {@link #ofFirstStart}, for the group's present run. */
     public static TableNote ofRun(String group, String topic) {
         return new TableNote(Kind.RUN, group, topic, "");

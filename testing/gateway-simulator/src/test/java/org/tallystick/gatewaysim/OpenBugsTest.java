@@ -11,12 +11,6 @@ class OpenBugsTest {
         InTheSimulator.run(ManyProducersTest.class, "letShortLivedProducersComeAndGo");
     }
 
-    @KnownBug("LIB-202")
-    @Test
-    void sixteenSubscribersKeepTheirPartitionsWithMembersFarApart() throws Exception {
-        InTheSimulator.run(DistantGroupTest.class, "shareAmongSixteenWithMembersFarApart");
-    }
-
     @KnownBug("KC-2")
     @Test
     void aRetryThatComesTwoDaysAfterItsFirstTryWasTrimmedIsNotLoggedAgain() throws Exception {

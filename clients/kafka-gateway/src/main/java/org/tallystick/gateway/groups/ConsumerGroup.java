@@ -1,6 +1,7 @@
 package org.tallystick.gateway.groups;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.TopicPartition;
 
 /**
  * Kafka's classic rebalancing: all join, the first of them assigns the partitions, and all are told. It has no thread or
@@ -52,8 +54,12 @@ final class ConsumerGroup {
     private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
     final RecoveryWatch recoveries = new RecoveryWatch();
 
+    /** Those in which its members have been told where to go on. */
+    private final Set<String> resumedTopics = new HashSet<>();
+
     private final AwaitedConsumers awaited;
     private final LongConsumer onRunEnded;
+    private final boolean wasInherited;
     private State state = State.EMPTY;
     private int generation;
     private String protocol = "";
@@ -73,6 +79,37 @@ final class ConsumerGroup {
     ConsumerGroup(AwaitedConsumers awaited, LongConsumer onRunEnded) {
         this.awaited = awaited;
         this.onRunEnded = onRunEnded;
+        this.wasInherited = !awaited.isEmpty();
+    }
+
+    /** Whether one of its consumers has that caller's host and client ID, and partitions in all these topics. */
+    boolean hasConsumerLike(GroupCoordinator.Caller caller, List<TopicPartition> partitions) {
+        Set<String> topics = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
+        return !topics.isEmpty()
+                && consumers.values().stream()
+                        .anyMatch(consumer -> consumer.clientHost.equals(caller.host())
+                                && consumer.clientId.equals(caller.clientId())
+                                && consumer.assignedCounts().keySet().containsAll(topics));
+    }
+
+    void onResumed(List<TopicPartition> partitions, List<RecoveryWatch.Premise> premises) {
+        premises.forEach(recoveries::add);
+        Set<String> asked = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
+        assignedTopics().filter(asked::contains).forEach(resumedTopics::add);
+    }
+
+    private Stream<String> assignedTopics() {
+        return consumers.values().stream()
+                .flatMap(consumer -> consumer.assignedCounts().keySet().stream())
+                .distinct();
+    }
+
+    /** The topics that its consumers may be reading. An empty name stands for any, as it is not known what they had at the last gateway. */
+    Stream<String> topicsInUse() {
+        if (state == State.STABLE) {
+            return assignedTopics().filter(topic -> wasInherited || resumedTopics.contains(topic));
+        }
+        return wasInherited ? Stream.of("") : resumedTopics.stream();
     }
 
     int generation() {
@@ -94,11 +131,7 @@ final class ConsumerGroup {
 
     /** Empty unless its leader has come back to an assignment that it did not make, and so will not notice that a topic has outgrown it. */
     Set<String> unwatchedTopics() {
-        return hasLeaderReturned && state == State.STABLE
-                ? consumers.values().stream()
-                        .flatMap(consumer -> consumer.assignedCounts().keySet().stream())
-                        .collect(Collectors.toSet())
-                : Set.of();
+        return hasLeaderReturned && state == State.STABLE ? assignedTopics().collect(Collectors.toSet()) : Set.of();
     }
 
     /** Call it for the {@link #unwatchedTopics}. */

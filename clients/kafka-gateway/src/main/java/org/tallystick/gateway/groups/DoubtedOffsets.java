@@ -86,6 +86,9 @@ final class DoubtedOffsets {
 
     /** Where a consumer goes on in these partitions. */
     CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, Predicate<TopicPartition> hasJustBegun) {
+        if (caller.hasJoined() && positions.isWithANativeReader()) {
+            firstStarts.put(TableNote.ofStartAfterAReader(group), 1);
+        }
         return findStarts(partitions, hasJustBegun)
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::watchForItsConsumer))

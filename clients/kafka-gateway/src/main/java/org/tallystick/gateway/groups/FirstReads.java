@@ -153,6 +153,7 @@ public final class FirstReads {
 
         if (!start.isAtTheEnd()) {
             owed.put(TableNote.ofRunFromARecord(start.group(), name), 1L);
+            owed.put(TableNote.ofStartsAtARecord(start.group(), name), 1L);
             return;
         }
         owed.put(TableNote.ofRunFrom(start.group(), start.partition()), start.offset() + 1);

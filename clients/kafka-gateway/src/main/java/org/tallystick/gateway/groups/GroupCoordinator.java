@@ -54,6 +54,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.tallystick.client.CopyNotes;
+import org.tallystick.client.RollCall.Reading;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -62,6 +63,7 @@ import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.OffsetMessages.Commit;
+import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
@@ -95,7 +97,11 @@ public final class GroupCoordinator {
             ConnectionHandle connection,
             ClientSoftware software,
             boolean followsAnAnswer,
-            boolean hasJoined) {}
+            boolean hasJoined) {
+        private Caller asAMember() {
+            return new Caller(clientId, host, memory, connection, software, followsAnAnswer, true);
+        }
+    }
 
     /** What a request would commit or clear, and why not in its other partitions. */
     private record Offsets(Map<TopicPartition, Optional<Bookmark>> bookmarks, Map<TopicPartition, Errors> objections) {}
@@ -116,6 +122,7 @@ public final class GroupCoordinator {
     private final OffsetStore offsetStore;
     private final CopiedTopics copiedTopics;
     private final FirstReads firstReads;
+    private final SharedGroups sharedGroups;
     private final MovedGroups movedGroups;
     private final Future<?> ticks;
     private boolean hasInherited;
@@ -127,7 +134,8 @@ public final class GroupCoordinator {
         this.claim = claim;
         this.thread = thread;
         this.order = new StepQueue(thread);
-        this.offsetStore = new OffsetStore(app, claim, thread);
+        this.sharedGroups = new SharedGroups(app, thread);
+        this.offsetStore = new OffsetStore(app, claim, sharedGroups, thread);
         this.firstReads = new FirstReads(app, offsetStore, thread);
         this.movedGroups = new MovedGroups(offsetStore, thread);
         this.copiedTopics = new CopiedTopics(
@@ -142,6 +150,7 @@ public final class GroupCoordinator {
     /** Call it on its thread, once the claim is lost. */
     public void close() {
         ticks.cancel(false);
+        sharedGroups.close();
         awaited.values().forEach(consumers -> consumers.releaseHeartbeats(Errors.NOT_COORDINATOR));
         groups.values().forEach(group -> group.dissolve(now()));
     }
@@ -198,11 +207,20 @@ public final class GroupCoordinator {
             offsetStore.renewIfDue();
             copiedTopics.retryFailed();
             firstReads.tidy();
+            if (!groups.isEmpty()) {
+                sharedGroups.answerIfAsked(this::readings);
+            }
             groups.values().forEach(this::watchForGrowth);
             groups.values()
                     .forEach(
                             group -> group.recoveries.look(app.recoveries(), thread, () -> group.endGeneration(now())));
         }
+    }
+
+    private List<Reading> readings() {
+        return groups.entrySet().stream()
+                .flatMap(group -> group.getValue().topicsInUse().map(topic -> new Reading(group.getKey(), topic)))
+                .toList();
     }
 
     private void watchForGrowth(ConsumerGroup group) {
@@ -464,23 +482,27 @@ public final class GroupCoordinator {
     private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request, Caller caller) {
         return Futures.forEach(
                         request.groups(),
-                        asked -> firstReads
-                                .resume(
-                                        asked.groupId(),
-                                        activeGroup(asked.groupId()).generation(),
-                                        OffsetMessages.partitionsIn(asked),
-                                        caller)
-                                .thenApplyAsync(
-                                        resumed -> {
-                                            resumed.premises().forEach(activeGroup(asked.groupId()).recoveries::add);
-                                            commitOrder.onTold(
-                                                    asked.groupId(), OffsetMessages.partitionsIn(asked), caller);
-                                            return OffsetMessages.answerTo(asked, resumed);
-                                        },
-                                        thread))
+                        asked -> resume(asked.groupId(), OffsetMessages.partitionsIn(asked), caller)
+                                .thenApply(resumed -> OffsetMessages.answerTo(asked, resumed)))
                 .thenApply(answers -> new OffsetFetchResponse.Builder(answers)
                         .build(request.version())
                         .data());
+    }
+
+    private CompletableFuture<Resumed> resume(String name, List<TopicPartition> partitions, Caller asker) {
+        // After an error, a member asks again on a new connection.
+        Caller caller = activeGroup(name).hasConsumerLike(asker, partitions) ? asker.asAMember() : asker;
+        return firstReads
+                .resume(name, activeGroup(name).generation(), partitions, caller)
+                .thenApplyAsync(
+                        resumed -> {
+                            if (caller.hasJoined()) {
+                                activeGroup(name).onResumed(partitions, resumed.premises());
+                            }
+                            commitOrder.onTold(name, partitions, caller);
+                            return resumed;
+                        },
+                        thread);
     }
 
     private CompletableFuture<DescribedGroup> describe(String name, Caller caller) {

@@ -45,6 +45,7 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.LastRecoveries;
+import org.tallystick.ledger.roster.Names;
 
 /** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */
 final class OffsetStore {
@@ -57,11 +58,13 @@ final class OffsetStore {
     private final LastRecoveries recoveries;
     private final CheckedRecoveries checked = new CheckedRecoveries();
     private final DeletedTopics deleted;
+    private final SharedGroups sharedGroups;
 
     /** For each group that has commits under way, when all of those have ended. */
     private final Map<String, CompletableFuture<?>> committing = new HashMap<>();
 
-    OffsetStore(GatewayApp app, ServingClaim claim, Executor thread) {
+    OffsetStore(GatewayApp app, ServingClaim claim, SharedGroups sharedGroups, Executor thread) {
+        this.sharedGroups = sharedGroups;
         this.app = app;
         this.thread = thread;
         this.recoveries = app.recoveries();
@@ -117,7 +120,13 @@ final class OffsetStore {
         if (partitions.isEmpty()) {
             return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, hasJustBegun));
         }
+        Set<String> contested = partitions.stream()
+                .filter(_ -> caller.hasJoined() && positions.nativeSaves() > 0)
+                .map(TopicPartition::topic)
+                .filter(Names::isValid)
+                .collect(Collectors.toSet());
         return doubted.resolve(partitions, hasJustBegun)
+                .thenCombine(sharedGroups.requireNone(group, contested), (resumed, _) -> resumed)
                 .thenComposeAsync(
                         resumed -> tableOf(group)
                                 .store(doubted.firstStarts(), caller.hasJoined())

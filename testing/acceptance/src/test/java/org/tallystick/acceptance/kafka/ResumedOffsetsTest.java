@@ -503,6 +503,20 @@ class ResumedOffsetsTest {
         }
     }
 
+    @Test
+    void theLagOfAGroupThatReadsFromTheStartHasThePartitionsWithoutACommit() throws IOException {
+        client.createTopic(ORDERS.topic(), 2).join();
+        publish(1);
+        try (var _ = gatewayOf(profile);
+                var reader = new UncommittedReader("earliest")) {
+            GatewayRig.until("it had read", reader::poll);
+            reader.consumer.commitSync(
+                    Map.of(new org.apache.kafka.common.TopicPartition(ORDERS.topic(), 0), new OffsetAndMetadata(0)));
+        }
+
+        assertThat(client.lags(Duration.ofHours(1))).hasSize(2);
+    }
+
     /** A member that never commits, of the group that is named after its {@code auto.offset.reset}. */
     private final class UncommittedReader implements AutoCloseable {
         final KafkaConsumer<String, String> consumer;

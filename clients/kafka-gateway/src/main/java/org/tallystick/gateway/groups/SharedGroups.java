@@ -1,0 +1,86 @@
+package org.tallystick.gateway.groups;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.RollCall;
+import org.tallystick.client.RollCall.Beat;
+import org.tallystick.client.RollCall.Reading;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.LastRecoveries;
+
+/** The gateway's side of the {@link RollCall}. Only the coordinator's thread calls it. */
+final class SharedGroups {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedGroups.class);
+    private static final long FORGET_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+    private record Seen(Beat beat, long sinceMillis) {}
+
+    private final GatewayApp app;
+    private final Executor thread;
+    private final RollCall rollCall;
+    private final Map<Reading, Seen> seen = new HashMap<>();
+    private CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
+    private long lookedAtMillis = GroupCoordinator.now();
+
+    SharedGroups(GatewayApp app, Executor thread) {
+        this.app = app;
+        this.thread = thread;
+        this.rollCall = new RollCall(app.client());
+    }
+
+    /** Fails with an error that consumers retry. If the nodes that hold the leases do not answer, no subscriber can renew one either. */
+    CompletableFuture<?> requireNone(String group, Set<String> topics) {
+        return Futures.forEach(topics, topic -> {
+            var reading = new Reading(group, topic);
+            return rollCall.beatOf(reading)
+                    .completeOnTimeout(Optional.empty(), LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> Optional.empty())
+                    .thenAcceptAsync(beat -> beat.ifPresent(last -> requireSilent(reading, last)), thread);
+        });
+    }
+
+    private void requireSilent(Reading reading, Beat beat) {
+        long nowMillis = GroupCoordinator.now();
+        Seen last = seen.get(reading);
+        if (last == null) {
+            LOG.warn(
+                    "The consumers of the group {} of {} wait, because subscribers share {} under that name. Let one kind of reader use it.",
+                    reading.group(),
+                    app.name(),
+                    reading.topic());
+        }
+        if (last == null || !last.beat.equals(beat)) {
+            last = new Seen(beat, nowMillis);
+            seen.put(reading, last);
+        }
+        if (nowMillis - last.sinceMillis <= beat.lasts().toMillis()) {
+            throw new CoordinatorNotAvailableException("Subscribers share the topic under that name.");
+        }
+    }
+
+    /** Call it often while there are consumers. */
+    void answerIfAsked(Supplier<List<Reading>> readings) {
+        long nowMillis = GroupCoordinator.now();
+        if (answering.isDone() && nowMillis - lookedAtMillis >= RollCall.INTERVAL.toMillis()) {
+            lookedAtMillis = nowMillis;
+            seen.values().removeIf(last -> nowMillis - last.sinceMillis > FORGET_MILLIS);
+            answering = Futures.attempt(
+                    () -> rollCall.answerIfAsked(() -> CompletableFuture.supplyAsync(readings, thread)));
+        }
+    }
+
+    void close() {
+        rollCall.close();
+    }
+}
