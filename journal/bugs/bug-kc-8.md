@@ -19,5 +19,8 @@ Five tests had a new client publish while no quorum answered, to scripted member
 
 **What no client can tell.** A new client without `--secret-topic` knows nothing of a name but what the members say. So a quorum's second governance log deceives it.
 So does a group that has yet to be rebuilt after the loss, while group 0 is out of reach: every answer is the same as in a plain outage of group 0, through which that group must take messages (P8).
-The same holds for a lying home of an app that reaches no other member. The fix at first kept such an app from every group while group 0 was down, as a model found that read the change and had not written it.
-A relayed quorum of the hosting group now does for it (`GroupsTest#oneThatReachesOnlyItsHomePublishesThenToo`).
+To wait for group 0 would end that case, and break P8 in every outage of group 0. No rule keeps both promises.
+
+**An app that reaches only its home.** The fix at first kept such an app from every group while group 0 was down, as a model found that read the change and had not written it.
+A relayed quorum of the hosting group then did for it (`GroupsTest#oneThatReachesOnlyItsHomePublishesThenToo`). But those reports said nothing of the topic, so one lying home could again draw plain text.
+Now each report names the last recovery of group 0 that its node knows, in a field that following groups did not use. More than f must know of none after the topic's proof. `LostTopicFromALyingHomeTest` fails without that.

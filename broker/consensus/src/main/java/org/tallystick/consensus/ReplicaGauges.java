@@ -112,6 +112,11 @@ public final class ReplicaGauges {
         return peers.fitness.conduct(member);
     }
 
+    /** The last recovery of group 0, by the governance log that this replica has. */
+    public int governanceRecovery() {
+        return core.partitions().catalog().recovery();
+    }
+
     /** The exchange's format level, by the governance log that this replica has. */
     public int formatLevel() {
         return core.partitions().catalog().level();

@@ -14,10 +14,16 @@ public record SignedStanding(int member, Report report, Signature signature) imp
     /**
      * @param recovery the number of the group's last recovery that the node knows of, or 0
      * @param epoch that of the latest roster that it knows
-     * @param governanceHeight it has helped to certify no governance batch above this, or {@link Long#MAX_VALUE} if it cannot tell
+     * @param governanceHeight it has helped to certify no governance batch above this, or {@link Long#MAX_VALUE} if it cannot tell.
+     *     A node of a following group never can, and subtracts the last recovery of group 0 that its copy of that log shows
      */
     public record Report(Standing standing, int recovery, int epoch, long dateMillis, long governanceHeight)
             implements Encodable {
+        /** Only for a node of a following group. */
+        public long recoveryOfGroupZero() {
+            return Long.MAX_VALUE - governanceHeight;
+        }
+
         static Report read(ByteReader in) {
             return new Report(in.oneOf(Standing.values()), in.u32(), in.u32(), in.u64(), in.i64());
         }

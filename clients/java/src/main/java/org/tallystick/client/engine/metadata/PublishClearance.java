@@ -100,7 +100,7 @@ public final class PublishClearance {
                 failed);
     }
 
-    /** P8: other groups take messages while group 0 is down. So an honest member's word that it hosts the topic must do. An app that reaches only its home cannot have that word, and goes on if the home relays a quorum of that group. */
+    /** P8: other groups take messages while group 0 is down. So an honest member's word that it hosts the topic must do. An app that reaches only its home cannot have that word, and goes on if the home relays a quorum of that group, of which an honest one knows of no recovery since the topic's proof. */
     private void askHosts(
             TopicLayout topic, Iterator<Integer> groups, Runnable onKept, Consumer<ClientException> failed) {
         if (!groups.hasNext()) {
@@ -124,7 +124,8 @@ public final class PublishClearance {
                         askHosts(topic, groups, onKept, failed);
                     } else {
                         route.standings.askForAQuorum(reports -> {
-                            if (reports.isEmpty()) {
+                            long provenIn = topics.recoveryOfItsProof(topic);
+ if (reports.stream().filter(report -> report.recoveryOfGroupZero() <= provenIn).count() <= route.members.maxFaulty()) {
                                 askHosts(topic, groups, onKept, failed);
                             } else {
                                 onKept.run();

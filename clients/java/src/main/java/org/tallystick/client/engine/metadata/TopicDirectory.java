@@ -195,6 +195,12 @@ public final class TopicDirectory {
         return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery();
     }
 
+    /** The last recovery of group 0 before the checkpoint that proves a topic which {@link #find} has found, or 0. */
+    long recoveryOfItsProof(TopicLayout topic) {
+        PlacementProof proof = receipts.proofOf(topic.firstPartition());
+        return proof == null ? 0 : proof.checkpoint().batch().recovery();
+    }
+
     /** For an encrypted topic that {@link #find} has found. */
     public KeyWatch keysOf(TopicLayout topic) {
         KeyWatch watch = keyWatches.get(NameAndId.of(topic));
