@@ -90,11 +90,47 @@ In a node of group 1, none of the metrics that were compared changed while group
 | The gateway | Right, without the deleted topic's commits | Right | – |
 | The old `publish`, at level 3 | – | – | 1. Its notices name the level, **but the line is logged (OPS-705).** |
 
+## A second pass
+
+A model that went on to fix what it found asked most of the remaining questions at commit 0beb57a99. The exchange was as above, but without stores. The encrypted topic `s` was in group 1.
+A preloaded library set the nodes' clocks back by 120 s, or left them 1 MiB of free space. Each cell was tried once.
+
+| Answer | Two members frozen | Group 1 killed | Group 0 killed |
+|---|---|---|---|
+| `publish s` | 1, not published | 1, not published | 0 |
+| `subscribe s --idle` | 0, all, with a warning | 1, may not be complete | 0, all |
+| `open` | 0 | 0 | 0 |
+| `topic readers` | 1, too few | 1, handed out but not in force | 1, too few |
+| `keys announce`, new or repeated | 1, too few | 0 | 1, too few |
+| `topic create`, encrypted or existing | 1, too few | 0 | 1, too few |
+| `proposal submit` and `reject` | 1, too few | 0 | 1, too few |
+| `proposal show` and `roster enact`, unknown number | **1, "There is no proposal" (OPS-1103)** | 1, there is none | 1, too few |
+| `topic describe --json` | 1, may be out of date | 1, nulls | 1, too few |
+| The gateway's produce | Timed out | Timed out there, logged elsewhere | The same |
+| Its fetch | All records, and no end | Nothing there, and no end | The same |
+| Its commit | No answer in 9 s | Confirmed | No answer in 9 s |
+| The console's overview | Cannot reach a quorum | Well, in group 0 | Well, in group 1 |
+
+| Answer | One wrong clock | Two wrong clocks | One full disk | Two full disks |
+|---|---|---|---|---|
+| `status` | 0, **`yes` for all (OPS-1101)** | 1, the clocks disagree | 0, names the disk, **`yes` for all** | 1, HALTED, names the disks |
+| That node's `/ready`, and its console | 503, names the clock | 503, halted | 503, names the disk | 503, halted |
+| `voters`, `halted` | 3, 0 | 2, 1 | 3, 0 | 2, 1 |
+| `clock_seconds`, `disk_free_bytes`, `disk_refusing` | Right | Right | Right | Right |
+| `publish` | 0 | 0 | 0 | 1, outcome unknown, names a disk |
+| The gateway's produce | Logged | Logged | Logged | Timed out |
+| Its fetch and commit, `lag`, `topic describe` | Right | Right | Right | Right |
+| `audit` | **1, NOT SOUND, for a topic that was being created (OPS-1102)** | 0 | 1, names the node that is behind | 1, likewise |
+
+Seconds after two clocks had stepped back, the tools said HALTED while publishes still succeeded. By the code, that lasts only while a partition's own time is within 30 s of the true clocks.
+
+Each step of `recover` exited 1 and gave the true reason when it was run too early: `report` on a running node, `sign` with two and with three of four reports, `enact` without signatures, and `record` with all nodes down.
+
+Every ID in bold on this page has a page in [bugs](bugs/README.md), which says what the answer is now. [CORE-1001](bugs/bug-core-1001.md) has commands whose own clock is wrong, and [OPS-501](bugs/bug-ops-501.md) has hung disks and `status --summary`.
+
 ## What was not tried
 
-- Seven members, liars, real buckets, a store that hangs, full disks, wrong clocks and one-way cuts.
-- An added group, encrypted topics, `open`, `topic readers`, `keys announce`, `group add`, `proposal submit` and `reject`, `--json` and the console.
-- Prometheus itself. The metrics were read and compared with the rules by eye.
-- The metrics of flushes, free space, unsaved bytes, load, leader changes, open files and the clock. Those of evidence, rejected messages and refusals for room stayed 0, and nothing was done to raise them.
-- The `recover` commands while anything is away, and the gateway's answers to produce, fetch and commit in these conditions.
+- Seven members, liars, real buckets, a store that hangs, one-way cuts, and an added group.
+- Prometheus itself, and the console's page in a browser.
+- The metrics of evidence, rejected messages and open files. Nothing was done to raise them.
 - Most printed advice. That which was followed worked: `proposal approve`, `roster update`, `roster status`, `recover record` and `verify`.

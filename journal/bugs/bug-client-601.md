@@ -15,4 +15,4 @@ If the keys change before that, the subscriber asks a quorum where the log start
 **Cost.** That partition delivers nothing until a quorum has answered. If none does within the timeout of a request, it stops as before.
 
 **What nobody can tell.** It still stops if it took something else without a quorum before the gap. The hashes between that and the trim point are gone from every member, so thieves' forgeries would look the same (`#aTrueTrimPointDoesNotBearOutAForgeryBeforeIt`).
-The error says only that it cannot be checked.
+The error says only that it cannot be checked. `#aTrueMessageThatWasTakenWithoutAQuorumOutlastsATrimAndAChangeOfKeys` is marked for that.

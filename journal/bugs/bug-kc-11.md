@@ -15,3 +15,7 @@ Where it cannot write there, it uses the user's folder for state. A command that
 **Tests.** `RememberedRosterTest`.
 
 **Cost.** One synced write on the client's thread for each change. An app with no lasting disk at all is a new client at each start, and gets a warning if it can write nowhere. After a lost change of the roster, the file must be deleted.
+
+**What no client can tell.** An app that stores nothing starts each time with the same bytes. Thieves who hold a quorum of its roster's keys, and cut it off from the honest members, can send it exactly what the true exchange sent before the change. Whatever it accepted at its first start it must accept again.
+Storing the roster in the exchange does not help, since the thieves answer that question too. An expiry date on rosters would only shorten the window, and would stop every app of an exchange whose keys never change.
+`ClientOneChangeBehindTest#anAppThatCanStoreNothingStillKnowsOfTheLastChangeAfterARestart` is marked.

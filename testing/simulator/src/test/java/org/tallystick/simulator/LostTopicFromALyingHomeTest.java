@@ -1,7 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.simulator.world.World;
-import org.tallystick.consensus.env.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
@@ -17,6 +16,7 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.World;
 
 /** A recovery of group 0 has lost a plain topic of group 1, whose name an encrypted one may take. An app reaches only its home in group 1. */
 class LostTopicFromALyingHomeTest {
@@ -48,7 +48,8 @@ class LostTopicFromALyingHomeTest {
         hosts.member(HOME).setBehaviour(new Behaviour() {
             @Override
             public List<ToClient> tell(ToClient answer) {
-                return List.of(answer instanceof ToClient.Placed asked ? new ToClient.Placed(asked.id(), lostProofs) : answer);
+                return List.of(
+                        answer instanceof ToClient.Placed asked ? new ToClient.Placed(asked.id(), lostProofs) : answer);
             }
 
             @Override

@@ -178,7 +178,9 @@ public final class NodeAssembly {
                 own.enactedRecovery(),
                 inspector.roster().epoch(),
                 Math.max(0, platform.dateMillis()),
-                settings.seat.ordersGovernance() ? own.heightOwed(Catalog.GOVERNANCE_PARTITION) : Long.MAX_VALUE - own.gauges().governanceRecovery());
+                settings.seat.ordersGovernance()
+                        ? own.heightOwed(Catalog.GOVERNANCE_PARTITION)
+                        : Long.MAX_VALUE - own.gauges().governanceRecovery());
     }
 
     private void countChecks(String name, ToDoubleFunction<Inspector> count) {

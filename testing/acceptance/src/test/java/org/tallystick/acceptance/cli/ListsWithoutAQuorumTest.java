@@ -23,6 +23,7 @@ class ListsWithoutAQuorumTest {
                 assertThat(result.out()).isNotBlank();
             }
             assertThat(folder.resolve("history")).doesNotExist();
+            exchange.tally("proposal show 1").failedSaying("no proposal 1", "Too few members answered to be sure");
         }
     }
 }

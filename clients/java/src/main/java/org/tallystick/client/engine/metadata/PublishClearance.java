@@ -125,7 +125,10 @@ public final class PublishClearance {
                     } else {
                         route.standings.askForAQuorum(reports -> {
                             long provenIn = topics.recoveryOfItsProof(topic);
- if (reports.stream().filter(report -> report.recoveryOfGroupZero() <= provenIn).count() <= route.members.maxFaulty()) {
+                            if (reports.stream()
+                                            .filter(report -> report.recoveryOfGroupZero() <= provenIn)
+                                            .count()
+                                    <= route.members.maxFaulty()) {
                                 askHosts(topic, groups, onKept, failed);
                             } else {
                                 onKept.run();

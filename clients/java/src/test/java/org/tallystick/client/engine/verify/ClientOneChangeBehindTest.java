@@ -25,6 +25,7 @@ import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.LogSpan;
@@ -33,6 +34,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.MemberSecret;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -282,6 +284,38 @@ class ClientOneChangeBehindTest {
 
         assertThat(app.errors).isEmpty();
         assertThat(app.texts()).containsExactly("last");
+    }
+
+    /** The client sees just what it sees in {@link #aTrueTrimPointDoesNotBearOutAForgeryBeforeIt}. */
+    @Test
+    @KnownBug("CLIENT-601")
+    void aTrueMessageThatWasTakenWithoutAQuorumOutlastsATrimAndAChangeOfKeys() {
+        startReadingWithAQuorum();
+        exchange.write(FIRST_ID, "true too");
+        exchange.runUntil(() -> app.messages.size() == 2);
+        letTheHonestTakeOver();
+        exchange.checkpoint(FIRST_ID, 0);
+        exchange.trimEverything(FIRST_ID);
+        exchange.runFor(60_000);
+
+        assertThat(app.errors).isEmpty();
+    }
+
+    @Test
+    @KnownBug("KC-11")
+    void anAppThatCanStoreNothingStillKnowsOfTheLastChangeAfterARestart() {
+        Roster inItsProfile = exchange.latestRoster;
+        retireKeyOf(LAST_ROTATED);
+        isAcknowledged();
+        app.engine.close();
+        exchange.latestRoster = inItsProfile;
+
+        ScriptedExchange.App restarted = exchange.secondProcessOf(app, ClientOptions.DEFAULT);
+        exchange.write(FIRST_ID, "forged");
+        restarted.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(10_000);
+
+        assertThat(restarted.texts()).doesNotContain("forged");
     }
 
     /** The other partition has read nothing on the thieves' word. */
