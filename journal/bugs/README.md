@@ -572,6 +572,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-core-202](bug-core-202.md) | CORE-202: one app froze every node with forged recovery records |
 | [bug-new-core-90](bug-new-core-90.md) | NEW-CORE-90: one made-up recovery kept a wiped node from rejoining for good |
 | [bug-new-core-91](bug-new-core-91.md) | NEW-CORE-91: a false height outlasted its liar, and held a partition up |
+| [bug-new-core-92](bug-new-core-92.md) | NEW-CORE-92: a false governance height outlasted its liar |
 | [bug-kb-12](bug-kb-12.md) | KB-12: a node that knew it was on a lost branch went on serving it |
 | [bug-core-205](bug-core-205.md) | CORE-205: one app's status queries made other members' reads fail |
 | [bug-core-207](bug-core-207.md) | CORE-207: a limit on retention below 30 days ended saved positions |
@@ -717,6 +718,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-store-202](bug-store-202.md) | STORE-202: finding a new message needed the store |
 | [bug-ops-205](bug-ops-205.md) | OPS-205: the node advised a heap that it refused |
 | [bug-ops-208](bug-ops-208.md) | OPS-208: the doctor found no problem where there was one |
+| [bug-ops-1001](bug-ops-1001.md) | OPS-1001: a member was let stop while two others could not reach each other |
+| [bug-ops-1007](bug-ops-1007.md) | OPS-1007: at level 3, the previous release's `subscribe --idle` printed nothing and exited 0 |
 | [bug-kb-2](bug-kb-2.md) | KB-2: a recovery after changes of keys lost what the stores held |
 | [bug-new-progress-101](bug-new-progress-101.md) | NEW-PROGRESS-101: a height that a liar had hidden stayed hidden after it stopped lying |
 | [bug-new-sim-30](bug-new-sim-30.md) | NEW-SIM-30: the simulator's own questions used up a run's events |

@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -42,6 +43,16 @@ final class ExchangeStatus {
         return byGroup.keySet().stream().anyMatch(group -> healthOf(group).hasASyncOlderThan(millis));
     }
 
+    boolean lacksANeededLink(MemberStatus node) {
+        var byMember = new HashMap<Integer, NodeStatus>();
+        for (MemberStatus other : nodesOf(node.group())) {
+            if (other.status() != null) {
+                byMember.put(other.member(), other.status());
+            }
+        }
+        return healthOf(node.group()).lacksANeededLink(node.member(), byMember);
+    }
+
     PeerOpinions opinionsOf(MemberStatus node) {
         return PeerOpinions.about(
                 node, nodesOf(node.group()), roster.group(node.group()).maxFaulty());
@@ -49,8 +60,13 @@ final class ExchangeStatus {
 
     /** Each is the rest of a sentence about the node. */
     List<String> remarksOn(MemberStatus node) {
-        return Stream.concat(opinionsOf(node).remarks(node.status() != null).stream(), ownRemarksOf(node).stream())
-                .toList();
+        var remarks = new ArrayList<>(opinionsOf(node).remarks(node.status() != null));
+        remarks.addAll(ownRemarksOf(node));
+        if (lacksANeededLink(node)) {
+            remarks.add(
+                    "does not reach every other voter, so no member may stop. Check the links between their peer ports.");
+        }
+        return remarks;
     }
 
     private List<String> ownRemarksOf(MemberStatus node) {
@@ -73,6 +89,7 @@ final class ExchangeStatus {
                 && healthOf(node.group()).countsOn(status)
                 && status.longestWaitMillis() < GroupHealth.HALTED_MILLIS
                 && ownRemarksOf(node).isEmpty()
+                && !lacksANeededLink(node)
                 && !opinionsOf(node).areAgainstIt();
     }
 

@@ -92,6 +92,13 @@ final class StatusTables {
         return ranges.toString();
     }
 
+    private String votes(MemberStatus node, NodeStatus status) {
+        if (!exchange.healthOf(node.group()).countsOn(status)) {
+            return "NO";
+        }
+        return status.hasSteppedDown() ? "SLOWLY" : exchange.lacksANeededLink(node) ? "PARTLY" : "yes";
+    }
+
     void printNodes(List<MemberStatus> nodes) {
         var table = new Table(
                 "MEMBER",
@@ -129,9 +136,7 @@ final class StatusTables {
                     address,
                     MaintenanceText.standing(status),
                     conduct,
-                    !exchange.healthOf(node.group()).countsOn(status)
-                            ? "NO"
-                            : status.hasSteppedDown() ? "SLOWLY" : "yes",
+                    votes(node, status),
                     status.longestWaitMillis() / 1000 + " s",
                     status.counters().getOrDefault("rebuild.batches-behind", 0L),
                     peers + "/" + (roster.members().size() - 1),

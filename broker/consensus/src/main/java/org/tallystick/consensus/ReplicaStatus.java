@@ -26,6 +26,7 @@ import org.tallystick.ledger.wire.Standing;
  * @param voting by member, whether it is heard and says that it has caught up, remembers its votes, has room and agrees on the time
  * @param hasSteppedDown whether it is shown as catching up only for want of disk speed or CPU
  * @param slowVoters how many of those that vote have stepped down
+ * @param hasLinksToSpare whether a quorum of the other voters would all reach each other, whichever member stopped
  * @param longestWaitMillis how long the oldest slice that is next in line has waited for its certificate, or 0
  */
 public record ReplicaStatus(
@@ -41,6 +42,7 @@ public record ReplicaStatus(
         List<Boolean> voting,
         boolean hasSteppedDown,
         int slowVoters,
+        boolean hasLinksToSpare,
         long longestWaitMillis) {
 
     static ReplicaStatus of(
@@ -78,6 +80,7 @@ public record ReplicaStatus(
                 (int) IntStream.range(0, led.length)
                         .filter(member -> voting.get(member) && peers.hasSteppedDown(member))
                         .count(),
+                gauges.areLinkedWithOneToSpare(voting),
                 requests.longestWaitMicros() / 1000);
     }
 

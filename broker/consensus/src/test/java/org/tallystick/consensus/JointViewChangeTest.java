@@ -350,7 +350,8 @@ class JointViewChangeTest {
                 said.heard(),
                 said.fitness(),
                 said.storedStart(),
-                said.hasSteppedDown());
+                said.hasSteppedDown(),
+                said.unheard());
         return new Heartbeat(beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), lie, beat.heights());
     }
 

@@ -5,7 +5,8 @@ import static org.tallystick.consensus.MemoryExchange.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -15,12 +16,13 @@ import org.tallystick.ledger.governance.CreateTopic;
 class RetractedHeightTest {
     private static final int LIAR = 3;
 
-    @Test
-    void aNodeForgetsAHeightThatItsPeerNoLongerStates() {
-        var exchange = new MemoryExchange(1);
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0"})
+    void aNodeForgetsAHeightThatItsPeerNoLongerStates(int group, int partition) {
+        var exchange = new MemoryExchange(group + 1);
         exchange.govern(new CreateTopic("topic", 1));
         exchange.network = (from, to, message) -> {
-            if (from.member == LIAR && message instanceof Heartbeat real) {
+            if (from.seat.groupId() == group && from.member == LIAR && message instanceof Heartbeat real) {
                 from.deliver(
                         to,
                         new Heartbeat(
@@ -30,7 +32,7 @@ class RetractedHeightTest {
                                 real.wantsSurvey(),
                                 real.survey(),
                                 real.opinion(),
-                                List.of(new Height(1, 1_000))));
+                                List.of(new Height(partition, 1_000))));
                 return false;
             }
             return true;

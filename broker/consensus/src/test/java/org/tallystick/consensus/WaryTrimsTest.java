@@ -119,7 +119,8 @@ class WaryTrimsTest {
                     said.heard(),
                     fitness,
                     said.storedStart(),
-                    said.hasSteppedDown());
+                    said.hasSteppedDown(),
+                    said.unheard());
             from.deliver(
                     to,
                     new Heartbeat(

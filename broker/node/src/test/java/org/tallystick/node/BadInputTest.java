@@ -110,6 +110,21 @@ class BadInputTest {
     }
 
     @Test
+    void norIsSuchAnAppLetBeginToRead() throws Exception {
+        var old = new TestApp(exchange.folder());
+        old.speakOnlyLevelTwo();
+
+        try (RawLink link = old.connect(TARGET)) {
+            link.send(new ToNode.StatusQuery(1, false));
+            link.await(ToClient.Status.class);
+            link.send(new ToNode.HeadProofQuery(2, partition));
+            assertThat(link.awaitClose())
+                    .as("the end of the frame that states the level")
+                    .hasMessageContaining("ends");
+        }
+    }
+
+    @Test
     void aMalformedTruncatedOrOversizedRequestDropsItsClient() {
         var app = new TestApp(exchange.folder());
         byte[] request = new ToNode.Publish(List.of(app.slice(partition, 0, "cut short"))).encode();

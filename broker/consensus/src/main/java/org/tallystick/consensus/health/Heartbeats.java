@@ -111,6 +111,7 @@ public final class Heartbeats {
         boolean mayConfirm = core.ensureHeightSigned();
         // A slice is queued twice, as a relay and in a proposal.
         long queueMicros = 2 * lanes.sharedMicros();
+        int unheard = DeadLinks.unheardAmong(peers);
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         boolean asksAll = number % HEARTBEATS_PER_RESURVEY == 0 && isStalled.getAsBoolean();
         for (Peer peer : peers.others()) {
@@ -121,6 +122,7 @@ public final class Heartbeats {
                     || !peers.isAlive(peer.member)
                     || (number % HEARTBEATS_PER_RESURVEY == 0
                             && (core.awaitsRecoveryOf(peer.member)
+                                    || statesUnknownDecisions(peer)
                                     || (peers.isCaughtUp() && peer.hasStaleClaim(env.now()))));
             peer.wantsSurvey = false;
             if (survey != null && isLarge(survey, heights)) {
@@ -137,10 +139,17 @@ public final class Heartbeats {
                     peer.boot + (mayConfirm ? peer.heartbeatNumber : -peer.heartbeatNumber),
                     fitness,
                     core.amnesia().storedStartOf(peer.member),
-                    peers.hasSteppedDown(env.self()));
+                    peers.hasSteppedDown(env.self()),
+                    unheard);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }
+    }
+
+    /** A following group keeps no claims for the governance log. */
+    private boolean statesUnknownDecisions(Peer peer) {
+        return !env.seat().ordersGovernance()
+                && peer.governanceHeight > core.partitions().governanceHeight();
     }
 
     private static boolean isLarge(Heartbeat.Survey survey, List<Height> heights) {
@@ -189,15 +198,16 @@ public final class Heartbeats {
                 fitness.wallMillis() <= 0 ? 0 : Math.min(fitness.wallMillis(), 1L << 61) - env.wallMillis();
         // Heights are listed by partition, so that of the governance log comes first if at all.
         List<Height> heights = heartbeat.heights();
-        if (!heights.isEmpty() && heights.getFirst().partition() == Catalog.GOVERNANCE_PARTITION) {
-            peer.governanceHeight =
-                    Math.max(peer.governanceHeight, heights.getFirst().height());
-        }
+        boolean listsGovernance = !heights.isEmpty() && heights.getFirst().partition() == Catalog.GOVERNANCE_PARTITION;
+        long governanceHeight = listsGovernance ? heights.getFirst().height() : 0;
+        peer.governanceHeight = Math.max(peer.governanceHeight, governanceHeight);
         Heartbeat.Survey survey = heartbeat.survey();
         if (survey == null || survey.askerBoot() != env.boot()) {
             return;
         }
         peer.isSurveyed = true;
+        // A survey lists all heights. To forget an earlier word is as safe as if the network had lost that.
+        peer.governanceHeight = governanceHeight;
         if (peer.hasStaleClaim(env.now())) {
             peer.forgetClaimsBeyond(heights);
         }

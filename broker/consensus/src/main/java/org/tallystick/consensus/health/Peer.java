@@ -57,6 +57,7 @@ public final class Peer {
     // From its latest heartbeat.
     long accused;
     long missed;
+    int unheard;
     boolean hasSteppedDown;
     private boolean isLeaving;
     /** From its disk, its processor and the queues on its links. */
@@ -128,6 +129,7 @@ public final class Peer {
         heartbeatAt = now;
         accused = opinion.accused();
         missed = opinion.missed();
+        unheard = opinion.unheard();
         isLeaving = opinion.isStopping();
         hasSteppedDown = opinion.hasSteppedDown();
         queueMicros = Math.min(opinion.queueMicros(), Strain.MAX_MICROS);

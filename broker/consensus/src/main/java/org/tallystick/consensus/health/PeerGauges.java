@@ -50,6 +50,18 @@ public record PeerGauges(Environment env, HeightTable certified, Peers peers) {
                 .count();
     }
 
+    /** True if a quorum of these voters, without those that have stepped down, reach each other after any one has stopped. */
+    public boolean areLinkedWithOneToSpare(List<Boolean> voting) {
+        long voters = IntStream.range(0, voting.size())
+                .filter(member -> voting.get(member) && !peers.hasSteppedDown(member))
+                .mapToLong(member -> 1L << member)
+                .sum();
+        var dead = new DeadLinks(
+                voting.size(),
+                member -> member == env.self() ? DeadLinks.unheardAmong(peers) : peers.get(member).unheard);
+        return dead.leaveOneToSpare(voters, env.seat().quorum());
+    }
+
     /**
      * By member, the most that could vote for one leader's batch, by their own word: they have caught up, remember their votes, have
      * room and agree on the time. It is for operators. The protocol goes by {@link Peers#isVoting}.

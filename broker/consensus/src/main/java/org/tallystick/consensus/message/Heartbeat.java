@@ -85,6 +85,7 @@ public record Heartbeat(
      *     without any clock that this one was sent later. The number is negative if the sender does not confirm its heights by it
      * @param storedStart the start number in the receiver's latest envelope on the sender's disk, or 0
      * @param hasSteppedDown the sender votes, although it is too short of disk speed or CPU to lead. It is only for operators
+     * @param unheard bit m is set if the sender does not hear member m. It is only for operators too
      */
     public record Opinion(
             long accused,
@@ -97,13 +98,15 @@ public record Heartbeat(
             long heard,
             Fitness fitness,
             long storedStart,
-            boolean hasSteppedDown)
+            boolean hasSteppedDown,
+            int unheard)
             implements Encodable {
-        /** It travels in a bit of {@code accused} that names no member, and which level 2 ignores. */
+        /** The last two travel in the upper half of {@code accused}, which names no member, and which level 2 ignores. */
         private static final long STEPPED_DOWN = 1L << 63;
 
         public Opinion {
-            accused &= ~STEPPED_DOWN;
+            accused &= 0xffff_ffffL;
+            unheard &= Integer.MAX_VALUE;
             requireU64(strainMicros);
             requireU64(queueMicros);
         }
@@ -121,7 +124,8 @@ public record Heartbeat(
                     0,
                     new Fitness(true, 0, Retention.BRIEF_MILLIS),
                     0,
-                    false);
+                    false,
+                    0);
         }
 
         static Opinion read(ByteReader in) {
@@ -137,12 +141,13 @@ public record Heartbeat(
                     in.i64(),
                     Fitness.read(in),
                     in.i64(),
-                    (accused & STEPPED_DOWN) != 0);
+                    (accused & STEPPED_DOWN) != 0,
+                    (int) (accused >> Integer.SIZE));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(accused | (hasSteppedDown ? STEPPED_DOWN : 0))
+            out.i64(accused | ((long) unheard << Integer.SIZE) | (hasSteppedDown ? STEPPED_DOWN : 0))
                     .i64(missed)
                     .bool(isStopping)
                     .i64(strainMicros)

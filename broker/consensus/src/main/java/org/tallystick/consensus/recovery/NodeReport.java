@@ -93,12 +93,7 @@ public record NodeReport(
                                 && head.header().partition() == partition
                                 && head.header().group() == group,
                         "a certificate is for another partition");
-                try {
-                    verifier.verify(head);
-                } catch (InvalidProofException e) {
-                    if (!e.isOutdated()) {
-                        throw e;
-                    }
+                if (!InvalidProofException.isConclusive(() -> verifier.verify(head))) {
                     return new Proven(null, null, epoch);
                 }
                 // An anchor proves the batch, and not the view by which it would rank. No true head has a later

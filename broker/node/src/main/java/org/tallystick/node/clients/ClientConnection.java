@@ -82,8 +82,8 @@ final class ClientConnection implements ConnectionHandler {
     public void onFrame(Connection from, ByteBuffer payload) {
         port.bytesReceived.increment(payload.remaining());
         ToNode request = ByteReader.decode(payload, ToNode::read);
-        // An older library could verify no acknowledgement, so its app would send again what is logged.
-        if (!(request instanceof ToNode.Publish) || connection.level() >= port.level()) {
+        // An older library could verify no new batch. It would send again what is logged, and see no messages.
+        if (connection.level() >= port.level() || request instanceof ToNode.StatusQuery) {
             requests.accept(request);
         } else if (!isToldTheLevel) {
             isToldTheLevel = true;

@@ -2,9 +2,11 @@ package org.tallystick.node.monitor;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.health.DeadLinks;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
@@ -45,6 +47,28 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                 .filter(node -> node.voters() >= members && node.longestWaitMillis() < millis)
                 .count();
         return well >= members;
+    }
+
+    /**
+     * True if that member does not reach another voter, and such links leave the group no member to spare.
+     *
+     * @param byMember the answers
+     */
+    public boolean lacksANeededLink(int member, Map<Integer, NodeStatus> byMember) {
+        long[] unheard = new long[group.size()];
+        long voters = 0;
+        for (Map.Entry<Integer, NodeStatus> answer : byMember.entrySet()) {
+            List<Boolean> alive = answer.getValue().alive();
+            voters |= countsOn(answer.getValue()) ? 1L << answer.getKey() : 0;
+            unheard[answer.getKey()] = IntStream.range(0, Math.min(group.size(), alive.size()))
+                    .filter(other -> !alive.get(other))
+                    .mapToLong(other -> 1L << other)
+                    .sum();
+        }
+        var dead = new DeadLinks(group.size(), other -> unheard[other]);
+        return (voters >> member & 1) != 0
+                && dead.touch(member, voters)
+                && !dead.leaveOneToSpare(voters, group.quorum());
     }
 
     /** The verdict, and what it rests on. */

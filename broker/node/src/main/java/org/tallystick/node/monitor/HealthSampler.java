@@ -80,6 +80,7 @@ public final class HealthSampler {
                 Collections.nCopies(members, false),
                 false,
                 0,
+                false,
                 0);
         last = new Sample(
                 System.nanoTime(),
@@ -230,6 +231,9 @@ public final class HealthSampler {
                     + (slowVoters == 0
                             ? ""
                             : " Those that have stepped down for want of disk speed or CPU: " + slowVoters + "."));
+        }
+        if (!status.hasLinksToSpare()) {
+            return Optional.of("Its group has no member to spare, because some members do not reach each other.");
         }
         return Optional.empty();
     }

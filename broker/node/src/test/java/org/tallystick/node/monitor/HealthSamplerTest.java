@@ -155,6 +155,7 @@ class HealthSamplerTest {
                 IntStream.range(0, 7).mapToObj(member -> member != nonVoter).toList(),
                 false,
                 slowVoters,
+                true,
                 0);
     }
 }

@@ -112,6 +112,7 @@ final class CatchUpLies extends LieFamily {
                 real.heard(),
                 real.fitness(),
                 real.storedStart(),
-                real.hasSteppedDown());
+                real.hasSteppedDown(),
+                real.unheard());
     }
 }
