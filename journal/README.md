@@ -282,3 +282,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-confirmed-topics](testing-confirmed-topics.md) | The fixes of the client and of cold history at c04e0cbf7, with one find. |
 | [testing-the-registers-room](testing-the-registers-room.md) | The fixes of registers and of the gateway at a5155cbe7, with two finds. |
 | [showing-the-open-bugs](showing-the-open-bugs.md) | Tests for open bugs, of which most had only been read, and one that did not repeat. |
+| [testing-the-core-at-a-distance](testing-the-core-at-a-distance.md) | The core at 44449001f, with four recorded runs, a verdict for each promise, and two finds. |
+| [testing-positions-through-recoveries](testing-positions-through-recoveries.md) | The clients and connectors at 44449001f, with seven finds. |
+| [testing-recoveries-after-rot](testing-recoveries-after-rot.md) | Upgrades, recoveries and the operator's answers at 44449001f, with nine finds. |
