@@ -501,6 +501,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-client-611](bug-client-611.md) | CLIENT-611: after the members' clocks stepped back, a dead predecessor fenced the only process |
 | [bug-kc-20](bug-kc-20.md) | KC-20: a kafkajs producer keeps failing after a lost answer. It is open |
 | [bug-kc-24](bug-kc-24.md) | KC-24: Streams' own topics fill their member's share. It is open |
+| [bug-conn-1006](bug-conn-1006.md) | CONN-1006: after a loss, a Java consumer was told of a corrupt message and did not go back |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
 
 ## Commands, governance and recovery

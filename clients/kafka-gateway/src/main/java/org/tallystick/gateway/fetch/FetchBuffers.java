@@ -365,9 +365,10 @@ final class FetchBuffers {
                             "A consumer of {} is stopped until it seeks elsewhere or restarts. {}",
                             app.name(),
                             error.getMessage());
-                    PartitionBuffer buffer = buffers.get(error.position().get().topicPartition());
+                    TopicPartition partition = error.position().get().topicPartition();
+                    PartitionBuffer buffer = buffers.get(partition);
                     if (buffer != null) {
-                        buffer.onDiverged();
+                        buffer.onDiverged(app.recoveries().afterAnOutageOf(partition, thread));
                     }
                 }
                 default -> {

@@ -3,6 +3,7 @@ package org.tallystick.gateway.fetch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.QuorumContact;
 import org.tallystick.gateway.wire.TimestampLead;
 
@@ -61,6 +63,9 @@ final class PartitionBuffer {
 
     /** Its consumer may have read records that the log no longer has, so it must not read on from any of its offsets. */
     private boolean hasDiverged;
+
+    /** Until it completes, a consumer that would go back by itself at a later leader epoch is not told that it has diverged. */
+    private CompletableFuture<?> lastRecovery = CompletableFuture.completedFuture(null);
 
     /** How many messages it held then. They are dropped, or they would take the room of the connection's other partitions. */
     private int dropped;
@@ -147,7 +152,8 @@ final class PartitionBuffer {
     }
 
     /** It stays so until the consumer seeks elsewhere. This is the one error that Kafka's consumers neither retry in silence nor cure by a reset. */
-    void onDiverged() {
+    void onDiverged(CompletableFuture<?> lastRecovery) {
+        this.lastRecovery = lastRecovery;
         hasDiverged = true;
         dropped += messages.size();
         messages.clear();
@@ -198,7 +204,8 @@ final class PartitionBuffer {
      */
     PartitionData answer(int partition, int maxBytes, int enoughBytes, boolean mustHaveOne) {
         if (hasDiverged) {
-            return FetchHandler.failed(partition, new CorruptRecordException());
+            return FetchHandler.failed(
+                    partition, lastRecovery.isDone() ? new CorruptRecordException() : KafkaErrors.timedOut());
         }
         if (error != null && (span == null || messages.isEmpty())) {
             return FetchHandler.failed(partition, error);

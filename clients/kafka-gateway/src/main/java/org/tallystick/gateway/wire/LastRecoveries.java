@@ -3,6 +3,7 @@ package org.tallystick.gateway.wire;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.tallystick.client.CommitFacts;
@@ -39,6 +40,17 @@ public final class LastRecoveries {
     /** It fails only as {@link GatewayApp#partition} does. */
     public CompletableFuture<Last> of(TopicPartition partition) {
         return of(partition, its -> its.isAnsweredInTime);
+    }
+
+    /** Like {@link #of}, but it asks once more if need be, since the first question may be as old as the outage. */
+    public CompletableFuture<Last> afterAnOutageOf(TopicPartition partition, Executor thread) {
+        return of(partition)
+                .thenCompose(first -> first.isConfirmed
+                        ? CompletableFuture.completedFuture(first)
+                        : CompletableFuture.completedFuture(partition)
+                                .thenComposeAsync(
+                                        this::of,
+                                        CompletableFuture.delayedExecutor(FRESH_NANOS, TimeUnit.NANOSECONDS, thread)));
     }
 
     /** Like {@link #of}, but it waits for as long as the question lasts. */

@@ -105,6 +105,15 @@ class OffsetsAcrossGroupsTest {
 
     @Test
     void aConsumerThatRunsThroughTheLossAndReconnectsSkipsNothing() throws IOException {
+        assertThatARunningConsumerGoesBack(rig::killAndRestartGateway);
+    }
+
+    @Test
+    void oneThatStaysConnectedGoesBackWithoutAnError() throws IOException {
+        assertThatARunningConsumerGoesBack(() -> {});
+    }
+
+    private void assertThatARunningConsumerGoesBack(Runnable afterTheLoss) throws IOException {
         createTopicIn(1);
         publish(5);
         BackupsOfGroupOne.backUp(rig);
@@ -115,7 +124,7 @@ class OffsetsAcrossGroupsTest {
             GatewayRig.poll(consumer, 10);
             BackupsOfGroupOne.restoreAndRecover(rig);
             publish(12);
-            rig.killAndRestartGateway();
+            afterTheLoss.run();
 
             assertThat(GatewayRig.poll(consumer, 1).getFirst().offset()).isEqualTo(5);
         }
