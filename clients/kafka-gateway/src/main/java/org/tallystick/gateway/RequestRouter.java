@@ -71,6 +71,8 @@ final class RequestRouter implements RequestHandler {
             GroupCoordinator coordinator,
             TopicsOnFirstUse newTopics) {}
 
+    private static final int METADATA_VERSION_OF_AIOKAFKA = 1;
+
     private final Shared shared;
     private final PeerGateways peers;
     private final Inflow inflow;
@@ -276,13 +278,13 @@ final class RequestRouter implements RequestHandler {
 
     /**
      * P8: producers and consumers keep the list for minutes, in which a gateway that is down may become the only one. Admin clients, which
-     * name no topic here, would wait for every broker on it.
+     * name no topic here, would wait for every broker on it. Nor does aiokafka's producer name one, but it asks in an old version.
      */
     private List<Address> peersFor(AbstractRequest request) {
-        boolean namesTopics = request instanceof MetadataRequest metadata
-                && !metadata.isAllTopics()
-                && !metadata.data().topics().isEmpty();
-        return namesTopics ? peers.others() : peers.listed();
+        boolean keepsTheList = request instanceof MetadataRequest metadata
+                && (metadata.version() <= METADATA_VERSION_OF_AIOKAFKA
+                        || (!metadata.isAllTopics() && !metadata.data().topics().isEmpty()));
+        return keepsTheList ? peers.others() : peers.listed();
     }
 
     /**

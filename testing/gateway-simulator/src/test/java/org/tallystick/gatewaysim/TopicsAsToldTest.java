@@ -210,6 +210,20 @@ class TopicsAsToldTest extends GatewayStory {
         assertThat(brokersIn(ask(holder, new MetadataRequestData(), 12))).containsExactly(holder.toString());
     }
 
+    /** Its producer asks for all topics, and then turns only to the brokers of that answer. */
+    @Test
+    void aiokafkaIsToldOfItToo() {
+        SimulatedGateway holder = startGateway(0);
+        SimulatedGateway standby = startGateway(1);
+        standby.isFrozen = true;
+        pass(Duration.ofSeconds(20));
+
+        var link = new KafkaLink(holder, ClientSoftware.UNNAMED);
+
+        assertThat(brokersIn(link.ask(new MetadataRequestData().setTopics(null), 1, 60 * World.SECOND)))
+                .contains(standby.toString());
+    }
+
     private List<String> brokersIn(CompletableFuture<ApiMessage> answer) {
         return this.<MetadataResponseData>await(answer).brokers().stream()
                 .map(MetadataResponseBroker::host)
