@@ -10,4 +10,4 @@
 
 **Cost.** 31 unused bits of a heartbeat, and 15 lines more in the limit of `CoreWallTest`. A node of the previous release reports no dead link to its peers, but `status` sees those too.
 
-**Test.** `DeadLinksTest`.
+**Test.** `LinksToSpareTest`.
