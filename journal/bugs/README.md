@@ -707,6 +707,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-store-801](bug-store-801.md) | STORE-801: a recovery read the stored governance log only up to its first gap |
 | [bug-store-802](bug-store-802.md) | STORE-802: a gap among expired segments made a recovery lose all that followed |
 | [bug-core-204](bug-core-204.md) | CORE-204: a new limit by size freed nothing of a recent load |
+| [bug-core-1002](bug-core-1002.md) | CORE-1002: on narrow lines, a large message is copied again and again (open) |
 | [bug-store-214](bug-store-214.md) | STORE-214: a block with two half-rotten copies was never written anew |
 | [bug-store-208](bug-store-208.md) | STORE-208: a node that gave up cold history fetched nothing back |
 | [bug-store-204](bug-store-204.md) | STORE-204: an odd answer of a store halted the node, or passed for an empty bucket |

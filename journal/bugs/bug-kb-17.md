@@ -10,8 +10,12 @@
 
 **Cost.** A node that starts while fewer than q members run serves what it has, and no longer catches up until they do.
 
-**The exception (CORE-802).** A model that tested the fix and had not written it showed it on four real members. A node with amnesia now waits for q others, as it does to rejoin.
-So it fetches nothing while f others are down, when the group is halted anyway. `norIfAllItsFirstPeersDenyTheRecoveryOrHaveMissedIt` shows that.
-`DiskTroubleTest#aWipedMemberDoesNotVoteUntilFiveOthersHaveLetItRejoin` demanded that such a node catch up from four peers. It cannot tell those from two liars and two stale members, so that test now demands that it wait for the fifth.
+**The exception (CORE-802).** A model that tested the fix and had not written it showed it on four real members. Nobody lied there, but a restored member had forgotten the recovery too.
+A node with amnesia now needs q − 1 peers that say that they remember their votes, or any q. `norIfAllItsFirstPeersDenyTheRecoveryOrHaveMissedIt` shows that.
 
-**Test.** `LostBranchTest#aLiarCannotFeedItToAnEmptyNodeThatHasYetToHearOfTheRecovery`. `ForgottenLostTopicTest` needs a node that has been fed, so there five peers now hide the recovery in place of two.
+**An attempt that failed.** Such a node always waited for q others. That ended the bug, but a rebuilt member then neither caught up nor answered while f others were down. `ReturningMemberTest` and `DiskTroubleTest` demand that it does, so it was undone.
+
+**What remains.** All f liars were among those that enacted, the other f that did are out of reach, and f members have missed the recovery. What the node then hears is just what it hears in those two tests, and its disk is as empty.
+Only a record that outlives its data folder could tell them apart, and none outlives its machine. `norIfThoseThatDenyItAreLiarsWhoSayThatTheyRememberTheirVotes` is marked as expected to fail.
+
+**Test.** `LostBranchTest#aLiarCannotFeedItToAnEmptyNodeThatHasYetToHearOfTheRecovery`. `ForgottenLostTopicTest` needs a node that has been fed, so there four peers now hide the recovery in place of two.

@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 
 /**
@@ -35,12 +38,14 @@ class NarrowLinksTest {
 
     /** One lane to one peer. Like a real one, it keeps its order, and drops what comes while too much waits. */
     private static final class Connection {
+        final MemoryGroup.Host from;
         final int to;
         final long maxWaitingBytes;
         final ArrayDeque<Frame> frames = new ArrayDeque<>();
         long waitingBytes;
 
-        Connection(int to, Lane lane) {
+        Connection(MemoryGroup.Host from, int to, Lane lane) {
+            this.from = from;
             this.to = to;
             maxWaitingBytes = Limits.MIB
                     * switch (lane) {
@@ -49,32 +54,18 @@ class NarrowLinksTest {
                         case PROPOSALS -> 32L;
                     };
         }
+
+        void take(PeerMessage message) {
+            if (waitingBytes <= maxWaitingBytes) {
+                frames.add(new Frame(message));
+                waitingBytes += frames.getLast().bytesLeft;
+            }
+        }
     }
 
-    /** One member's way out. It loses nothing, and its connections share it evenly. */
+    /** One member's way out, or in. It loses nothing, and its connections share it evenly. */
     private final class Line {
-        final MemoryGroup.Host host;
         final List<Connection> connections = new ArrayList<>();
-
-        Line(MemoryGroup.Host host) {
-            this.host = host;
-            for (int to = 0; to < MEMBERS; to++) {
-                for (Lane lane : Lane.values()) {
-                    connections.add(new Connection(to, lane));
-                }
-            }
-            host.reaches = this::take;
-        }
-
-        private boolean take(int to, PeerMessage message) {
-            Connection connection =
-                    connections.get(to * Lane.values().length + message.lane().ordinal());
-            if (connection.waitingBytes <= connection.maxWaitingBytes) {
-                connection.frames.add(new Frame(message));
-                connection.waitingBytes += connection.frames.getLast().bytesLeft;
-            }
-            return false;
-        }
 
         void carry(long budgetBytes) {
             for (List<Connection> busy = busy(); !busy.isEmpty() && budgetBytes >= busy.size(); busy = busy()) {
@@ -87,7 +78,7 @@ class NarrowLinksTest {
                     connection.waitingBytes -= bytes;
                     carriedByKind.merge(frame.message.getClass().getSimpleName(), bytes, Long::sum);
                     if (frame.bytesLeft == 0) {
-                        host.deliver(connection.to, connection.frames.remove().message);
+                        connection.from.deliver(connection.to, connection.frames.remove().message);
                     }
                 }
             }
@@ -121,26 +112,63 @@ class NarrowLinksTest {
         assertAllAreCertified(1_000, 2, Limits.MIB);
     }
 
+    @Test
+    @KnownBug("CORE-1002")
+    void soAreThoseOfOnePartitionIfEachMemberCanReceiveLittle() {
+        int count = 2;
+        int messageBytes = 1_000_000;
+        group.createPartitions(1);
+        List<Line> lines = lines(connection -> connection.to);
+        for (int i = 0; i < count; i++) {
+            group.hosts.get(0).submit(group.slices(0, 1, IntStream.of(0), i, new byte[messageBytes]));
+        }
+
+        assertCertifiedInTime(lines, 1, count, messageBytes, 1);
+    }
+
+    private List<Line> lines(ToIntFunction<Connection> lineOf) {
+        List<Line> lines = Stream.generate(Line::new).limit(MEMBERS).toList();
+        for (MemoryGroup.Host host : group.hosts) {
+            var own = new Connection[MEMBERS][Lane.values().length];
+            for (int to = 0; to < MEMBERS; to++) {
+                for (Lane lane : Lane.values()) {
+                    var connection = new Connection(host, to, lane);
+                    own[to][lane.ordinal()] = connection;
+                    lines.get(lineOf.applyAsInt(connection)).connections.add(connection);
+                }
+            }
+            host.reaches = (to, message) -> {
+                own[to][message.lane().ordinal()].take(message);
+                return false;
+            };
+        }
+        return lines;
+    }
+
     private void assertAllAreCertified(int megabitsASecond, int messagesAHome, int messageBytes) {
         int count = MEMBERS * messagesAHome;
-        long bytesASecond = (long) megabitsASecond * MEGABIT;
         group.createPartitions(count);
-        List<Line> lines = group.hosts.stream().map(Line::new).toList();
+        List<Line> lines = lines(connection -> group.hosts.indexOf(connection.from));
         for (int i = 0; i < count; i++) {
             int home = i / messagesAHome;
             group.hosts.get(home).submit(group.slices(home, 1 + i, IntStream.of(0), 0, new byte[messageBytes]));
         }
+        assertCertifiedInTime(lines, megabitsASecond, count, messageBytes, count);
+    }
 
-        // Each crosses once to its leader, and from there to the six others. The seven lines share that evenly.
+    /** Each message crosses once to its leader, and from there to the six others. The seven lines share that evenly. */
+    private void assertCertifiedInTime(
+            List<Line> lines, int megabitsASecond, int count, int messageBytes, int partitions) {
+        long bytesASecond = (long) megabitsASecond * MEGABIT;
         long neededMicros = count * SECOND * messageBytes / bytesASecond;
-        for (long end = group.now + 10 * neededMicros; certified(count) < count && group.now < end; ) {
+        for (long end = group.now + 10 * neededMicros; certified(partitions) < count && group.now < end; ) {
             lines.forEach(line -> line.carry(bytesASecond * STEP_MICROS / SECOND));
             group.runFor(STEP_MICROS);
         }
 
         carriedByKind.replaceAll((_, bytes) -> bytes / Limits.MIB);
         carriedByKind.values().removeIf(mebibytes -> mebibytes == 0);
-        assertThat(certified(count))
+        assertThat(certified(partitions))
                 .as(
                         "certified after %d s, when the lines have carried these MiB: %s",
                         10 * neededMicros / SECOND, carriedByKind)
@@ -149,7 +177,10 @@ class NarrowLinksTest {
 
     private long certified(int partitions) {
         return IntStream.rangeClosed(1, partitions)
-                .filter(partition -> group.hosts.stream().anyMatch(host -> host.nextOffset(partition) > 0))
-                .count();
+                .mapToLong(partition -> group.hosts.stream()
+                        .mapToLong(host -> host.nextOffset(partition))
+                        .max()
+                        .orElseThrow())
+                .sum();
     }
 }

@@ -167,6 +167,7 @@ public final class Core {
                 follower.onRecoveryLearned();
             }
         }
+        recoveries.countAgreeing(peers);
         amnesia.onStoredStart(member, heartbeat.opinion().storedStart());
         if (follower != null) {
             follower.onHeartbeat(member, heartbeat.boot(), heartbeat.opinion().heard() - boot);

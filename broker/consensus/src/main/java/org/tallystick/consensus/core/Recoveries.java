@@ -2,6 +2,7 @@ package org.tallystick.consensus.core;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -29,6 +30,7 @@ final class Recoveries {
     private final Map<Integer, SignedRecovery> deferred = new TreeMap<>();
 
     private long mostAgreeing;
+    private long mostRemembering;
 
     // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
     private int signersInUse;
@@ -78,19 +80,27 @@ final class Recoveries {
         }
         deferred.values().forEach(this::keepIfBetterSigned);
         deferred.clear();
-        long agreeing = stated.stream()
-                .filter(number -> number >= 0 && number <= enacted().number())
-                .count();
-        mostAgreeing = Math.max(mostAgreeing, agreeing);
         return later != null;
     }
 
+    /** Call it after each heartbeat. */
+    void countAgreeing(PeerStatus peers) {
+        int[] agreeing = IntStream.range(0, stated.size())
+                .filter(member -> stated.get(member) >= 0 && !isAhead(member))
+                .toArray();
+        mostAgreeing = Math.max(mostAgreeing, agreeing.length);
+        mostRemembering = Math.max(
+                mostRemembering,
+                IntStream.of(agreeing).filter(peers::remembersItsVotes).count());
+    }
+
     /**
-     * True once a quorum has known of no later recovery than this replica does. Until then it stores no peer's history, which
-     * may be a lost branch that it could never leave again (P7, P8). With amnesia it does not count itself, as it may have enacted one.
+     * True once a quorum has known of no later recovery than this replica does. Until then it stores no peer's history, which may be a
+     * lost branch that it could never leave again (P7, P8). With amnesia it counts itself only beside peers that have none.
      */
     boolean isConfirmed() {
-        return mostAgreeing + (amnesia.isPresent() ? 0 : 1) >= shared.seat().quorum();
+        int quorum = shared.seat().quorum();
+        return mostAgreeing >= quorum || 1 + (amnesia.isPresent() ? mostRemembering : mostAgreeing) >= quorum;
     }
 
     /** A disk of format level 1 has its recovery's bases without the signatures, which the governance log may hold. */
