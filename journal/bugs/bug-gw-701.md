@@ -8,6 +8,8 @@
 
 **Fix.** The client's first tries are in order, and a batch never changes. So `RetryOrder` keeps the checksums of a connection's refused batches as they first came. Once the group is back, a batch waits for those before it. After half a second it is refused again and keeps its place, since the client may need that request for the missing one.
 
+**What failed.** At first only time ended the wait for a missing batch. A model that read the fix saw that a producer with few retries then lost all its sends for 20 s after an outage. But the client sends no new batch while it holds one to retry. So a new batch that arrives 400 ms after a refusal went out now ends the wait. `OneGroupDownTest#aProducerThatRetriesNothingGoesOnAsSoonAsTheGroupIsBack` fails without that. A request that is on its way for longer, just as the outage ends, can overtake the refused ones.
+
 **What else was weighed.**
 
 | Option | Why not |
@@ -16,7 +18,7 @@
 | Keep refused batches, and log them unasked | Batches that the producer had given up would be logged after the outage. |
 | Show a broker for each group, so that each has its own connection | Every consumer would have read-ahead for each group, and a client would try each of a frozen gateway's names. |
 
-**Cost.** The client does not say when a batch expires. So after an outage that outlasts `delivery.timeout.ms`, the partition waits for a further 10 to 20 s, and a batch that stays away for longer loses its place.
+**Cost.** The client does not say when a batch expires. So after an outage that outlasts `delivery.timeout.ms`, the partition of a producer with nothing new to send waits for a further 10 to 20 s, and a batch that stays away for longer loses its place.
 The order is the connection's, so a timeout or a broken connection ends it, [as with one group](bug-rev-9.md). A batch that equals a refused one in every byte and timestamp, and crosses that refusal on the wire, is taken for its retry. Both are logged, the second behind the others.
 
 **Tests.** `OneGroupDownTest#aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown` fails without the fix, and `RetryOrderTest` has the rules. While it was marked, that test also demanded that nothing be retried, which contradicts the other test of its class. It now demands instead that the healthy partition be served throughout, also under load.

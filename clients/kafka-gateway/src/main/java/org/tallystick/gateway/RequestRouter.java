@@ -198,6 +198,7 @@ final class RequestRouter implements RequestHandler {
 
     @Override
     public ApiMessage recheck(ApiMessage answer) {
+        producing.onSent(answer);
         hasAnswered = true;
         return shared.coordinator.recheck(answer);
     }

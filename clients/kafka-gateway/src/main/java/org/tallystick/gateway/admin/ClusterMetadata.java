@@ -29,6 +29,7 @@ import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.Address;
 
@@ -93,10 +94,10 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
             GatewayApp app, MetadataRequest request, boolean hasQuorum) {
         CompletableFuture<List<MetadataResponseTopic>> topics = request.isAllTopics()
                 ? allTopicsOf(app, hasQuorum)
-                        .thenApply(all -> all.stream()
-                                .map(topic ->
-                                        describe(app, topic.name(), app.topics().atLeastAsKnown(topic)))
-                                .toList())
+                        .thenCompose(all -> Futures.forEach(
+                                all,
+                                topic -> latestCopyOf(app, topic, hasQuorum)
+                                        .thenApply(latest -> describe(app, topic.name(), latest))))
                 : Futures.forEach(
                         // Or a short request could ask for a large topic a million times.
                         request.data().topics().stream().distinct().toList(),
@@ -104,6 +105,13 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
                                 ? find(app, asked.topicId(), hasQuorum)
                                 : find(app, asked.name(), hasQuorum));
         return topics.thenCompose(found -> AuthorizedOperations.addTo(answerWith(app, found), request, app));
+    }
+
+    /** Python's producers place their first keys by the list of all topics. */
+    private static CompletableFuture<Topic> latestCopyOf(GatewayApp app, Topic listed, boolean hasQuorum) {
+        return hasQuorum || !app.allows(listed, Right.PUBLISH)
+                ? CompletableFuture.completedFuture(app.topics().atLeastAsKnown(listed))
+                : app.topics().asItsHostsShow(listed);
     }
 
     public Address leadersAddress() {

@@ -73,17 +73,27 @@ final class PlainProducers {
         final TopicPartition partition;
         final IncomingBatch batch;
         final Deadline deadline;
+        final CompletableFuture<Long> answeredAtNanos;
         final CompletableFuture<List<Receipt>> receipts = new CompletableFuture<>();
 
-        Pending(Connection from, TopicPartition partition, IncomingBatch batch, Deadline deadline) {
+        Pending(
+                Connection from,
+                TopicPartition partition,
+                IncomingBatch batch,
+                Deadline deadline,
+                CompletableFuture<Long> answeredAtNanos) {
             this.from = from;
             this.partition = partition;
             this.batch = batch;
             this.deadline = deadline;
+            this.answeredAtNanos = answeredAtNanos;
         }
 
-        int checksum() {
-            return Arrays.hashCode(RecentBatches.checksumsOf(batch.contents()));
+        RetryOrder.Try asTry() {
+            return new RetryOrder.Try(
+                    Arrays.hashCode(RecentBatches.checksumsOf(batch.contents())),
+                    deadline.beganAtNanos(),
+                    answeredAtNanos);
         }
 
         /** Whether its client will send it again on this connection, as it is, perhaps behind later ones. */
@@ -138,6 +148,7 @@ final class PlainProducers {
     /**
      * @param allowed fails if the batch must not be sent
      * @param answered completes when the batch is answered, at its deadline if not before
+     * @param answeredAtNanos completes when that answer goes out
      */
     CompletableFuture<List<Receipt>> publish(
             Connection from,
@@ -145,8 +156,9 @@ final class PlainProducers {
             IncomingBatch batch,
             Deadline deadline,
             CompletableFuture<?> allowed,
-            CompletableFuture<?> answered) {
-        var pending = new Pending(from, partition, batch, deadline);
+            CompletableFuture<?> answered,
+            CompletableFuture<Long> answeredAtNanos) {
+        var pending = new Pending(from, partition, batch, deadline, answeredAtNanos);
         var _ = from.order.then(() -> allowed.whenCompleteAsync(
                 (_, error) -> {
                     if (error != null) {
@@ -165,7 +177,7 @@ final class PlainProducers {
         Map<TopicPartition, RetryOrder> retries = pending.from.retries;
         if (pending.comesBackAfter(error) && retries.size() <= MAX_REFUSED_PARTITIONS) {
             retries.computeIfAbsent(pending.partition, _ -> new RetryOrder())
-                    .onRefused(pending.checksum(), pending.deadline.beganAtNanos(), System.nanoTime());
+                    .onRefused(pending.asTry(), System.nanoTime());
             pending.receipts.completeExceptionally(error);
         } else {
             fail(pending, error);
@@ -181,7 +193,7 @@ final class PlainProducers {
                 pending.receipts.completeExceptionally(error);
             }
         });
-        order.await(pending.checksum(), pending.deadline.beganAtNanos(), System.nanoTime(), turn);
+        order.await(pending.asTry(), System.nanoTime(), turn);
         if (order.isEmpty()) {
             pending.from.retries.remove(pending.partition);
         } else {

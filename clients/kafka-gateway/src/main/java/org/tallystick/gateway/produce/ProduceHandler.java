@@ -2,7 +2,10 @@ package org.tallystick.gateway.produce;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -23,6 +26,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseCollection;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -65,7 +69,8 @@ public final class ProduceHandler {
             Deadline deadline,
             MovedRetries.Request moves,
             WholeRequest whole,
-            List<CompletableFuture<?>> outcomes) {}
+            List<CompletableFuture<?>> outcomes,
+            CompletableFuture<Long> answeredAtNanos) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
@@ -138,6 +143,8 @@ public final class ProduceHandler {
     /** One connection's produce requests. Its thread calls it. */
     public final class Connection {
         private final BatchIntake intake;
+        private final Map<ApiMessage, CompletableFuture<Long>> unsent =
+                Collections.synchronizedMap(new IdentityHashMap<>());
         private final Inflow inflow;
         private final GroupWaits waits;
         private final ScheduledExecutorService itsThread;
@@ -180,7 +187,8 @@ public final class ProduceHandler {
                     Deadline.of(request, beganAtNanos),
                     movedRetries.begin(request.timeout()),
                     new WholeRequest(),
-                    new ArrayList<>());
+                    new ArrayList<>(),
+                    new CompletableFuture<>());
             CompletableFuture<List<TopicProduceResponse>> answers = Futures.forEach(
                     request.data().topicData(),
                     topic -> Futures.forEach(topic.partitionData(), part -> answer(topic.name(), part, call))
@@ -199,8 +207,20 @@ public final class ProduceHandler {
                     TimeUnit.NANOSECONDS);
             return taken.thenCompose(_ -> answers).thenApply(topics -> {
                 timeout.cancel(false);
-                return responseOf(topics, call);
+                ProduceResponseData response = responseOf(topics, call);
+                if (!call.deadline.isNever()) {
+                    unsent.put(response, call.answeredAtNanos);
+                }
+                return response;
             });
+        }
+
+        /** Call it as any answer goes out. */
+        public void onSent(ApiMessage answer) {
+            CompletableFuture<Long> awaited = unsent.remove(answer);
+            if (awaited != null) {
+                awaited.complete(System.nanoTime());
+            }
         }
 
         private CompletableFuture<PartitionProduceResponse> answer(String topic, PartitionProduceData part, Call call) {
@@ -258,7 +278,8 @@ public final class ProduceHandler {
                             batch,
                             call.deadline,
                             allowed.thenCompose(its -> preparePlain(partition, its.groupOf(index), call.deadline)),
-                            answered);
+                            answered,
+                            call.answeredAtNanos);
             return receipts.thenApply(logged -> {
                 quorumOf(allowed.resultNow(), index).onHeard();
                 return logged;

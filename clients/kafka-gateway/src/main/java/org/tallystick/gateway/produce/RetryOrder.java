@@ -2,6 +2,7 @@ package org.tallystick.gateway.produce;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +22,27 @@ final class RetryOrder {
     /** P8: the client does not say when a batch expires. By default it tries again within a second. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A request that arrives this long after a refusal went out has not crossed it. */
+    private static final long CROSSING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** @param answeredAtNanos completes when the answer to its request goes out, behind those to all earlier ones */
+    record Try(int checksum, long arrivedAtNanos, CompletableFuture<Long> answeredAtNanos) {}
+
     private static final class Place {
-        final int checksum;
+        Try last;
         long seenAtNanos;
 
         /** It is done while the batch is with its client. */
         CompletableFuture<Void> turn = CompletableFuture.completedFuture(null);
 
-        Place(int checksum) {
-            this.checksum = checksum;
+        Place(Try first) {
+            this.last = first;
+        }
+
+        /** The client sends no new batch while it holds a refused one that it means to send again. */
+        boolean isGivenUpBefore(Try first) {
+            return isVacant()
+                    && first.arrivedAtNanos - last.answeredAtNanos.getNow(first.arrivedAtNanos) > CROSSING_NANOS;
         }
 
         boolean isVacant() {
@@ -47,8 +60,8 @@ final class RetryOrder {
     }
 
     /** The batch cannot be sent now, and its client is about to be told so. */
-    void onRefused(int checksum, long arrivedAtNanos, long nowNanos) {
-        placeOf(checksum, arrivedAtNanos).seenAtNanos = nowNanos;
+    void onRefused(Try next, long nowNanos) {
+        earlierPlaceOf(next).orElseGet(() -> newPlaceFor(next)).seenAtNanos = nowNanos;
         stuckSinceNanos = null;
     }
 
@@ -56,8 +69,14 @@ final class RetryOrder {
      * Completes the turn once no earlier batch is missing. The caller may fail it before that, and the batch then keeps its place. It
      * must do so soon, as the client may have no request to spare for the missing one.
      */
-    void await(int checksum, long arrivedAtNanos, long nowNanos, CompletableFuture<Void> turn) {
-        Place place = placeOf(checksum, arrivedAtNanos);
+    void await(Try next, long nowNanos, CompletableFuture<Void> turn) {
+        Place place = earlierPlaceOf(next).orElseGet(() -> {
+            // P8: a client with few retries would also give up each batch that is refused for waiting.
+            if (places.stream().anyMatch(earlier -> earlier.isGivenUpBefore(next))) {
+                places.removeIf(Place::isVacant);
+            }
+            return newPlaceFor(next);
+        });
         place.seenAtNanos = nowNanos;
         place.turn = turn;
         forgetExpired(nowNanos);
@@ -68,16 +87,23 @@ final class RetryOrder {
     }
 
     /** An equal batch that arrived before a refusal is not its retry. */
-    private Place placeOf(int checksum, long arrivedAtNanos) {
+    private Optional<Place> earlierPlaceOf(Try next) {
         for (Place place : places) {
-            if (place.checksum == checksum && place.isVacant() && arrivedAtNanos - place.seenAtNanos > 0) {
-                return place;
+            if (place.last.checksum == next.checksum
+                    && place.isVacant()
+                    && next.arrivedAtNanos - place.seenAtNanos > 0) {
+                place.last = next;
+                return Optional.of(place);
             }
         }
+        return Optional.empty();
+    }
+
+    private Place newPlaceFor(Try first) {
         if (places.size() >= MAX_PLACES && places.element().isVacant()) {
             places.remove();
         }
-        places.add(new Place(checksum));
+        places.add(new Place(first));
         return places.getLast();
     }
 

@@ -185,8 +185,9 @@ public final class KnownTopics {
      * missed. It waits for them only briefly, and in their outage only once.
      */
     public CompletableFuture<Topic> asItsHostsShow(Topic known) {
+        byName.putIfAbsent(known.name(), known);
         return known.groups().equals(List.of(GroupTree.ROOT))
-                ? CompletableFuture.completedFuture(known)
+                ? CompletableFuture.completedFuture(atLeastAsKnown(known))
                 : askHostsOf(known.name()).awaited.thenApply(_ -> atLeastAsKnown(known));
     }
 

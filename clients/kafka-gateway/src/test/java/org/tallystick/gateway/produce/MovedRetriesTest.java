@@ -681,9 +681,13 @@ class MovedRetriesTest implements MovedRetries.Store {
         }
     }
 
+    UnnamedLibrary library() {
+        return isKnownToBeKafkajs ? UnnamedLibrary.KAFKAJS : UnnamedLibrary.UNKNOWN;
+    }
+
     private MovedRetries connect() {
         var opened = new MovedRetries(this, lateRequests, movedKeys, Runnable::run, IDLE, () -> nowMillis);
-        opened.onRequestOf(isKnownToBeKafkajs ? UnnamedLibrary.KAFKAJS : UnnamedLibrary.UNKNOWN);
+        opened.onRequestOf(library());
         return opened;
     }
 

@@ -128,7 +128,8 @@ class PlainProducersTest {
                         new IncomingBatch(-1, (short) -1, -1, List.of(content), bytes),
                         new Deadline(System.nanoTime(), timeout.toNanos()),
                         allowed,
-                        answered)
+                        answered,
+                        new CompletableFuture<>())
                 .isCompletedExceptionally();
     }
 }

@@ -74,7 +74,7 @@ class RetryOrderTest {
     private void refuse(int... batches) {
         nowNanos += TimeUnit.SECONDS.toNanos(1);
         for (int batch : batches) {
-            order.onRefused(batch, nowNanos, nowNanos);
+            order.onRefused(tryOf(batch), nowNanos);
         }
     }
 
@@ -85,8 +85,13 @@ class RetryOrderTest {
         for (int batch : batches) {
             turns.add(new CompletableFuture<>());
             turns.getLast().thenRun(() -> sent.add(batch));
-            order.await(batch, nowNanos, nowNanos, turns.getLast());
+            order.await(tryOf(batch), nowNanos, turns.getLast());
         }
         turns.forEach(turn -> turn.cancel(false));
+    }
+
+    /** Its answer is held up behind another, so any later request may have crossed it. */
+    private RetryOrder.Try tryOf(int batch) {
+        return new RetryOrder.Try(batch, nowNanos, new CompletableFuture<>());
     }
 }

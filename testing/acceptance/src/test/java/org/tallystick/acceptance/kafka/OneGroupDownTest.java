@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,6 +17,11 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Tag;
@@ -154,6 +160,35 @@ class OneGroupDownTest {
         }
     }
 
+    @Test
+    void aProducerThatRetriesNothingGoesOnAsSoonAsTheGroupIsBack(@TempDir Path path) throws Exception {
+        ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
+        try (var exchange = new LocalExchange(folder, NodeInThisJvm::new)) {
+            exchange.startAll();
+            ClientProfile app = folder.issue(0, "desk");
+            try (var client = TallyClient.connect(app, ClientOptions.DEFAULT);
+                    var gateway = new Gateway(GatewayOptions.onLoopback(0, app));
+                    var patient = producerAt(gateway, false);
+                    var hasty = new KafkaProducer<>(
+                            settingsFor(gateway, "retries", 0), new StringSerializer(), new StringSerializer())) {
+                Topic topic = client.createTopic(new CreateTopic(TOPIC, 2, Retention.DEFAULT, false, 2, Access.OPEN))
+                        .join()
+                        .topic();
+                int down = topic.groupOf(0) == 0 ? 1 : 0;
+                var record = new ProducerRecord<String, String>(TOPIC, down, null, "pay");
+                hasty.send(new ProducerRecord<>(TOPIC, 1 - down, null, "before"))
+                        .get();
+                List<LocalNode> stopped = kill(exchange, topic.groupOf(down));
+                assertThatThrownBy(hasty.send(record)::get).hasMessageContaining("Too few members");
+                Thread.sleep(1_000);
+                stopped.forEach(LocalNode::start);
+                patient.send(record).get();
+
+                assertThat(hasty.send(record)).succeedsWithin(GatewayRig.PATIENCE);
+            }
+        }
+    }
+
     /** It would go on logging keys in their old partitions for as long as the cut lasts. */
     @Test
     void aGatewayThatIsCutOffFromGroupZeroLearnsOfAGrowthFromTheTopicsOwnGroup(@TempDir Path path) throws Exception {
@@ -162,13 +197,21 @@ class OneGroupDownTest {
                 var lineToGroupZero = new NarrowLink(1 << 30)) {
             exchange.startAll();
             ClientProfile app = folder.issue(0, "desk");
+            int port = GatewayRig.freePort();
             try (var client = TallyClient.connect(app, ClientOptions.DEFAULT);
-                    var gateway = new Gateway(GatewayOptions.onLoopback(0, lineToGroupZero.behind(app)))) {
+                    var gateway = new Gateway(GatewayOptions.onLoopback(port, lineToGroupZero.behind(app)))) {
                 client.createTopic(new CreateTopic(TOPIC, 2, Retention.DEFAULT, false, 2, Access.OPEN))
                         .join();
                 assertThat(countForANewProducerAt(gateway)).isEqualTo(2);
                 lineToGroupZero.cut();
 
+                client.growTopic(TOPIC, 3).join();
+                try (var python = new RawKafkaClient(port)) {
+                    python.send(RawKafkaClient.encode(new MetadataRequestData().setTopics(null), (short) 1));
+                    var all = (MetadataResponse) AbstractResponse.parseResponse(
+                            python.receive(), new RequestHeader(ApiKeys.METADATA, (short) 1, "", 1));
+                    assertThat(all.data().topics().find(TOPIC).partitions()).hasSize(3);
+                }
                 client.growTopic(TOPIC, 4).join();
                 try (var running = producerAt(gateway, false)) {
                     assertThat(running.partitionsFor(TOPIC)).hasSize(4);

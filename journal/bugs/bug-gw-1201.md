@@ -1,0 +1,9 @@
+# GW-1201: after a stall, a Java producer with few retries failed its sends for 20 s
+
+**Found by** a model that tested the fix of [GW-701](bug-gw-701.md) on real processes and had not written it.
+
+**How it showed.** After a stall of 6 s, producers with 0 and 3 retries failed 185 and 153 records that they sent afterwards.
+
+**Cause.** New batches waited for refused ones that the producer had given up, and were then refused and given up in turn.
+
+[That page](bug-gw-701.md) has the fix and its test. The batches that are under way as the stall ends can still use up their tries.
