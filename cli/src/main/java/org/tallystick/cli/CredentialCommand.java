@@ -204,6 +204,10 @@ final class CredentialCommand {
                 // A revocation is urgent, and does not rest on the record.
                 System.err.println("Warning: " + e.getMessage());
             }
+            if (!isReplaced && !catalog.keys().announcementsOf(member).isEmpty()) {
+                System.err.println("A revocation does not take back your member's secret. If the app had it, one lying member can let it open later"
+                        + " encrypted messages, until you change your authority key. See docs/guides/encryption.md.");
+            }
             return List.of(new Revoke(member, app, chosen, isReplaced));
         });
     }

@@ -1,5 +1,8 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.client.engine.keys.TopicKeys;
+import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.governance.Motion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -112,6 +115,22 @@ class EncryptedTopicTest {
         assertThat(read(2, 2).texts()).containsExactly("first");
         exchange.runUntil(() -> running.messages.size() == 2);
         assertThat(running.errors).isEmpty();
+    }
+
+    @Test
+    @KnownBug("KC-9")
+    void aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn() {
+        var revocation = new Motion(1, 1, exchange.wallMillis() + 60_000, "", List.of(new Revoke("member-1", "stolen", null)));
+        var thief = new KeyHolder(exchange.appOf(1, "stolen").identity);
+        exchange.write(Catalog.GOVERNANCE_PARTITION, List.of(exchange.log.open(revocation).encode()));
+        setReaders(ALL_THREE);
+        exchange.runFor(120_000);
+
+        SealedRecord later = SealedRecord.decode(ByteBuffer.wrap(send("later").record()));
+
+        assertThat(read(2, 1).texts()).containsExactly("later");
+        Catalog catalog = exchange.log.catalog;
+        assertThat(new TopicKeys(catalog.topic(TOPIC).orElseThrow(), catalog, thief).lacksKeyOf(later)).as("the thief lacks the key").isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class EncryptionAfterALeaverTest {
             exchange.tally("roster enact 1").succeeded();
             exchange.tally("roster update latest.json").succeeded();
 
+            assertThat(exchange.as(0, "credential revoke clerk").succeeded().err()).contains("does not take back");
             exchange.start("publish private").type("secret\n").finish().succeeded();
             exchange.start("publish shared --timeout 15")
                     .type("secret\n")
