@@ -139,9 +139,16 @@ public final class TopicAdmin {
                         }));
         return existed.exceptionallyCompose(error -> KafkaErrors.is(Failure.TOPIC_DIFFERS, error)
                         ? CompletableFuture.completedFuture(true)
-                        : CompletableFuture.failedFuture(error))
+                        : CompletableFuture.failedFuture(withItsReason(error, command)))
                 .thenCompose(
                         isTaken -> isTaken ? refuseAsTaken(app, asked) : CompletableFuture.completedFuture(result));
+    }
+
+    /** Connect passes over a refusal for want of rights in silence, and then waits for the topic. */
+    private static Throwable withItsReason(Throwable error, CreateTopic command) {
+        return KafkaErrors.is(Failure.NO_KEY, error)
+                ? new PolicyViolationException("The topic '" + command.name() + "' is to be encrypted. " + KafkaErrors.causeOf(error).getMessage())
+                : error;
     }
 
     /** Frameworks take "it exists" for success, so a topic that the app cannot use, or that would show its secrets, gets the error that says why. */

@@ -120,6 +120,18 @@ class PlainCopiesTest {
     }
 
     @Test
+    void connectIsToldIfItsMemberHasAnnouncedNoKey() {
+        int port = GatewayRig.freePort();
+        var settings = new NewTopic("keyless-connect-configs", 1, (short) 1);
+        try (var _ = rig.startGateway(port, rig.newProfile(1, "keyless"), "").awaitOutput("ready:");
+                var admin = Admin.create(rig.settings("bootstrap.servers=127.0.0.1:" + port))) {
+            assertThatThrownBy(() -> admin.createTopics(List.of(settings)).all().get())
+                    .hasCauseInstanceOf(PolicyViolationException.class)
+                    .hasMessageContaining("tally keys announce");
+        }
+    }
+
+    @Test
     void theOperatorCanAllowBoth() throws Exception {
         int port = GatewayRig.freePort();
         try (var _ = rig.startGateway(port, rig.newProfile(0, "open"), "--plain-topics secrets-dlt," + CHANGELOG)
