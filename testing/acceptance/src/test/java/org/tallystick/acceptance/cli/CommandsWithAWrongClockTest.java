@@ -83,7 +83,10 @@ class CommandsWithAWrongClockTest {
 
     @Test
     void theTestMessageOfStatusIsLogged() throws IOException {
+        offBy(Duration.ofMinutes(2), "status");
         assertThat(offBy(Duration.ofMinutes(-25), "status")).contains("no answer");
+
+        tally("subscribe customs.status-1 --from-beginning --max 2 --idle 30").finish().succeeded();
     }
 
     private TallyProcess tally(String arguments) {
