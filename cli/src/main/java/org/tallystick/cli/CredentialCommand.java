@@ -139,7 +139,7 @@ final class CredentialCommand {
         var table = new Table("APP", "STATE", "ISSUED", "KEY");
         List<IssuedCredentials.Entry> entries = issued.of(catalog.roster().exchange(), member);
         for (IssuedCredentials.Entry entry : entries) {
-            boolean isValid = catalog.revocations().heightOf(member, entry.app(), entry.key()) == Revocations.NEVER;
+            boolean isValid = !catalog.publisherRules().isRevokedIn(ProfileOptions.memberNamed(catalog.roster(), member), entry.app(), entry.key());
             boolean isVoid = !catalog.roster()
                     .seatHistory()
                     .issuersOf(ProfileOptions.memberNamed(catalog.roster(), member))

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import org.tallystick.ledger.crypto.VerifyingKey;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -116,7 +117,13 @@ public final class PublisherRules {
         return Math.min(bySeat[key.member()].heightOf(key), ofName == null ? NEVER : ofName.heightOf(key));
     }
 
-    /** The same for a slice's own ID. Revoking one key ends an app-wide ID for that key, and leaves its row to the app's others. */
+    /** Whether any holder of the seat has revoked the app's name, or that key. */
+    public boolean isRevokedIn(int seat, String app, VerifyingKey key) {
+        Endings ofName = byName.get(RowKey.nameOf(seat, app));
+        return ofName != null && (ofName.wholeNameAt != NEVER || ofName.bySigner.containsKey(RowKey.signerOf(key)));
+    }
+
+    /** Like {@link #endedAt(RowKey)}, for a slice's own ID. Revoking one key ends an app-wide ID for that key, and leaves its row to the app's others. */
     public long endedAt(PublisherId publisher) {
         RowKey key = publisher.rowKey();
         return publisher.isAppWide() ? Math.min(endedAt(key), revokedAt(key.name(), publisher.signer())) : endedAt(key);

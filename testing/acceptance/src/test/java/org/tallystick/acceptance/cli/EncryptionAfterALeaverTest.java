@@ -23,12 +23,16 @@ class EncryptionAfterALeaverTest {
             exchange.tally("keys authority --out rail.key").succeeded();
             exchange.tally("roster member railway rail-0.pub --authority rail.key --out rail.member")
                     .succeeded();
+            exchange.as(3, "credential revoke teller").succeeded();
             exchange.as(0, "propose member " + leaver + " rail.member").succeeded();
-            exchange.as(1, "proposal approve 1").succeeded();
-            exchange.as(2, "proposal approve 1").succeeded();
-            exchange.tally("roster enact 1").succeeded();
+            exchange.as(1, "proposal approve 2").succeeded();
+            exchange.as(2, "proposal approve 2").succeeded();
+            exchange.tally("roster enact 2").succeeded();
             exchange.tally("roster update latest.json").succeeded();
 
+            String asNewcomer = " --authority rail.key --roster latest.json";
+            exchange.tally("credential issue teller" + asNewcomer).succeeded();
+            assertThat(exchange.tally("credential list" + asNewcomer).succeeded().out()).containsPattern("teller +revoked");
             assertThat(exchange.as(0, "credential revoke clerk").succeeded().err()).contains("does not take back");
             exchange.start("publish private").type("secret\n").finish().succeeded();
             exchange.start("publish shared --timeout 15")
