@@ -14,6 +14,8 @@ Where a changelog's name may be another job's, only the writer shows whose it is
 `SecretReaders` now stores the process in a register before it is given that record, and the next gateway reads the register before it lets any Streams process write to such a topic.
 To hold an unknown process back until it has fetched again was rejected, because a stream thread that is flushing does not fetch.
 
+A model that read this fix found that the consumers which restore state were not known as part of their process. They now are.
+
 The same mistake was in the rule for dead letters. A gateway that had yet to see the list of topics took every origin for plain. It now has the client try again.
 
 **Cost.** A Streams process's first encrypted record at each gateway waits for one write, and so for a quorum. So does one a day. The register holds the latest 1,024 processes. Any member can make an app a reader, and so have its new private topics encrypted, and Connect's dead letters refused unless they have headers. If its own member has announced no key, their creation then fails and says so. A job that is meant to keep plain copies needs `--plain-topics`. What an app's own code writes to a plain topic is not looked at. The rule for Streams was [too wide at first](bug-gw-803.md).

@@ -62,7 +62,7 @@ class PlainCopiesTest {
         rig.client.createTopic(copy.topic(), 1).join();
 
         askForOffsets("billing", "secrets", rig.port);
-        readASecretAs("billing");
+        readASecretAs("billing-global-consumer");
 
         send(copy, "client.id=billing-report-StreamThread-1-producer");
         assertThatItIsRefused(copy, "client.id=billing-StreamThread-1-producer");
@@ -72,7 +72,7 @@ class PlainCopiesTest {
     void theNextGatewayStopsItBeforeItHasFetchedAgain() throws Exception {
         var copy = new ProducerRecord<String, String>("audit-daily-totals-changelog", "total");
         rig.client.createTopic(copy.topic(), 1).join();
-        readASecretAs("audit");
+        readASecretAs("audit-global-consumer");
 
         rig.killAndRestartGateway();
 
@@ -80,9 +80,19 @@ class PlainCopiesTest {
         send(copy, "client.id=audit-daily-StreamThread-1-producer");
     }
 
-    private static void readASecretAs(String job) throws Exception {
+    @Test
+    void soIsAProcessThatHasOnlyRestoredItsStateFromAnEncryptedTopic() throws Exception {
+        var copy = new ProducerRecord<String, String>("tax-daily-totals-changelog", "total");
+        rig.client.createTopic(copy.topic(), 1).join();
+
+        readASecretAs("tax-StateUpdater-1-restore-consumer");
+
+        assertThatItIsRefused(copy, "client.id=tax-StreamThread-1-producer");
+    }
+
+    private static void readASecretAs(String client) throws Exception {
         send(new ProducerRecord<>("secrets", "secret"));
-        try (var consumer = rig.consumer("client.id=" + job + "-global-consumer", "auto.offset.reset=earliest")) {
+        try (var consumer = rig.consumer("client.id=" + client, "auto.offset.reset=earliest")) {
             consumer.assign(Set.of(new TopicPartition("secrets", 0)));
             GatewayRig.poll(consumer, 1);
         }
