@@ -6,7 +6,7 @@
 
 **Cause.** A publisher's look-up asked no quorum, since a lost topic takes no message.
 
-**Fix.** `PublishClearance` has a quorum of group 0 name the last recovery, once for each plain topic, and sends nothing until then. While group 0 is silent, f + 1 members of another hosting group will do.
+**Fix.** `PublishClearance` has a quorum of group 0 name the last recovery, once for each plain topic, and sends nothing until then. While group 0 is silent, a quorum of another hosting group will do.
 
 **What failed.** A first version went on if no quorum answered, so a liar only had to cut the client off from the others.
 The further round trip then failed two cases of `SlowViewsTest`. In one, nodes that had only just caught up replaced a leader whose heartbeats were a moment behind. `LeaderFitness` already gave such a leader the benefit of the doubt for its silence, and now does when a quorum misses it too.
@@ -18,9 +18,11 @@ Five tests had a new client publish while no quorum answered, to scripted member
 **Cost.** Each publisher asks group 0 at its start. While that is silent, its first message to another group comes 2 s later. An app that may reach only its home cannot begin while the members take over a second to answer one another.
 
 **What no client can tell.** A new client without `--secret-topic` knows nothing of a name but what the members say. So a quorum's second governance log deceives it.
-So does a group that has yet to be rebuilt after the loss, while group 0 is out of reach: every answer is the same as in a plain outage of group 0, through which that group must take messages (P8).
-To wait for group 0 would end that case, and break P8 in every outage of group 0. No rule keeps both promises.
+So does an added group that a recovery has lost whole and that goes on running, while group 0 is out of reach. Nobody who creates a topic knows of that group, and every answer is the same as in a plain outage of group 0 (P8).
+
+**A group that has yet to hear of the recovery.** This was at first called impossible to fix too. A model that checked the argument saw that it weighed only the publisher.
+After a recovery, an encrypted topic is now created only once a quorum of every group has the present log, and a publisher takes a quorum's word in place of f + 1 members'. The two share an honest member. So creating one then needs every group, and no publish waits for group 0. A liar can keep an app that reaches only its home from beginning while group 0 is down.
 
 **An app that reaches only its home.** The fix at first kept such an app from every group while group 0 was down, as a model found that read the change and had not written it.
 A relayed quorum of the hosting group then did for it (`GroupsTest#oneThatReachesOnlyItsHomePublishesThenToo`). But those reports said nothing of the topic, so one lying home could again draw plain text.
-Now each report names the last recovery of group 0 that its node knows, in a field that following groups did not use. More than f must know of none after the topic's proof. `LostTopicFromALyingHomeTest` fails without that.
+Now each report names the last recovery of group 0 that its node knows, in a field that following groups did not use. A quorum must know of none after the topic's proof. `LostTopicFromALyingHomeTest` fails without that.

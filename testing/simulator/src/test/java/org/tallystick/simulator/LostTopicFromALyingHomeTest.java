@@ -1,5 +1,9 @@
 package org.tallystick.simulator;
 
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.config.MemberSecret;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -75,6 +79,24 @@ class LostTopicFromALyingHomeTest {
         var sender = new TestPublisher(exchange, confinedApp(), PublisherOptions.DEFAULT);
 
         assertThat(sender.send(news, 0, "open").await().receipts).containsKey("open");
+    }
+
+    @Test
+    void noEncryptedTopicTakesTheNameWhileAGroupMayStillHostThePlainOne() {
+        hosts.cutPowerEverywhere();
+        SimulatedMembers founders = exchange.context().founders();
+        exchange.context().checker().apps().secrets().expectKeysOf(founders.roster().exchange(), founders.authority(0));
+        var owner = new AppProcess(exchange.context(), founders.app(0, Courier.NAME), ClientOptions.DEFAULT);
+        var key = MemberSecret.announcement(founders.roster().exchange(), founders.roster().memberName(0), List.of(founders.authority(0)));
+        var created = new ArrayList<Object>();
+        owner.use(client -> owner.whenDone(client.encryption().announce(key), created::add, owner::onUnexpected));
+        exchange.runUntil(() -> created.size() == 1);
+
+        owner.use(client -> owner.whenDone(client.createTopic(new CreateTopic("payments", 1).encrypted()), created::add, owner::onUnexpected));
+
+        assertThat(exchange.reaches(() -> created.size() == 2, 20 * World.SECOND)).isFalse();
+        hosts.startAll();
+        exchange.runUntil(() -> created.size() == 2);
     }
 
     private void publishUntilItsProofIsSeen(Topic topic) {

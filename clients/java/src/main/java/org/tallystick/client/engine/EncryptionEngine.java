@@ -68,6 +68,7 @@ public final class EncryptionEngine {
         return withCatalog(catalog -> catalog.everCreated(command.name()).isPresent()
                         ? Optional.empty()
                         : Optional.of(new GrantWriter(topics.keyHolder, catalog, readers)))
+                .thenCompose(checked -> admin.decisionSpread().ruleOutAPlainNamesakeOf(command.name()))
                 .thenCompose(checked -> admin.create(command))
                 .thenCompose(creation -> find(command.name())
                         .thenCompose(topic -> grantFirst(topic, readers))

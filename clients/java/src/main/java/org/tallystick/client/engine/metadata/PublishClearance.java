@@ -100,7 +100,11 @@ public final class PublishClearance {
                 failed);
     }
 
-    /** P8: other groups take messages while group 0 is down. So an honest member's word that it hosts the topic must do. An app that reaches only its home cannot have that word, and goes on if the home relays a quorum of that group, of which an honest one knows of no recovery since the topic's proof. */
+    /**
+     * P8: other groups take messages while group 0 is down. So the word of a quorum there must do. Each member says that it hosts the
+     * topic or, relayed by the home, that it knows of no recovery since the topic's proof. An honest one of them has heard of any recovery
+     * after which an encrypted topic was created, because that waits for a quorum of every group.
+     */
     private void askHosts(
             TopicLayout topic, Iterator<Integer> groups, Runnable onKept, Consumer<ClientException> failed) {
         if (!groups.hasNext()) {
@@ -116,11 +120,11 @@ public final class PublishClearance {
                         && answer instanceof ToClient.Placed placed
                         && placed.proofs().stream()
                                 .anyMatch(proof -> topic.placements().contains(proof.placement())),
-                route.members.maxFaulty() + 1,
+                route.members.quorum(),
                 answers -> {
-                    if (answers > route.members.maxFaulty()) {
+                    if (answers >= route.members.quorum()) {
                         onKept.run();
-                    } else if (heard.size() > route.members.maxFaulty()) {
+                    } else if (heard.size() - answers > route.members.maxFaulty()) {
                         askHosts(topic, groups, onKept, failed);
                     } else {
                         route.standings.askForAQuorum(reports -> {
@@ -128,7 +132,7 @@ public final class PublishClearance {
                             if (reports.stream()
                                             .filter(report -> report.recoveryOfGroupZero() <= provenIn)
                                             .count()
-                                    <= route.members.maxFaulty()) {
+                                    < route.members.quorum()) {
                                 askHosts(topic, groups, onKept, failed);
                             } else {
                                 onKept.run();
