@@ -6,11 +6,22 @@
 
 **Cause.** On a topic's default terms, replicas check only their tags.
 
-**State.** It is open. A fix is possible, and none has been tried.
+**State.** It is open. Only a signature convinces a third party, so every fix has some honest party check one for each request before delivery. With two liars that is a quorum of replicas, or each subscriber. The brief demands the opposite, that verification stay off the hot path.
 
 | Option | What it takes |
 |---|---|
 | Check signatures by default | About 50 microseconds for each request at every replica. Existing topics stay as they are. `CreateTopic` compares this term, so a program that creates its existing topic at each start would be refused, unless that changes too. |
 | Subscribers check them | The same for each slice at every subscriber. They would have to pass over a logged message, or stop at it. |
+
+**An attempt.** Every topic was made to check signatures, by one line in `TopicTable`. The marked test then passed. Five of the ten other cases of `TagsTest` failed, because the abuse of tags that they tell of could no longer happen.
+`peak.yaml` then ran once on each build for 55 s, with `--scale 0.02 --client-scale 0.02 --share-verification`. Seven nodes and the clients shared eight crowded cores.
+
+| At 5,000 messages a second | Signatures checked for a message | Messages per broker CPU-second | Delivery p99 |
+|---|---|---|---|
+| Tags | 0.78 | 777 | 268 ms |
+| All signatures | 7.97 | 671 | 496 ms |
+
+That is 200 microseconds more for a message. [An earlier run](../tags-in-place-of-signatures.md) at 25,000 a second had about the same, which there was 45% more CPU. At the brief's peak it would be 50 more cores.
+So the attempt worked, and was not kept. It ends the [promise](../../docs/promises.md) that no publisher's signature is checked in steady state. It would also need a rule of level 3 for existing topics, and all tests of tags moved to level 2. Neither was written.
 
 **Test.** `TagsTest#noSubscriberIsGivenAMessageThatCanHaveNoValidReceipt` is marked.

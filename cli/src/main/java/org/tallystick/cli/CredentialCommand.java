@@ -19,7 +19,6 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
-import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -139,7 +138,8 @@ final class CredentialCommand {
         var table = new Table("APP", "STATE", "ISSUED", "KEY");
         List<IssuedCredentials.Entry> entries = issued.of(catalog.roster().exchange(), member);
         for (IssuedCredentials.Entry entry : entries) {
-            boolean isValid = !catalog.publisherRules().isRevokedIn(ProfileOptions.memberNamed(catalog.roster(), member), entry.app(), entry.key());
+            boolean isValid = !catalog.publisherRules()
+                    .isRevokedIn(ProfileOptions.memberNamed(catalog.roster(), member), entry.app(), entry.key());
             boolean isVoid = !catalog.roster()
                     .seatHistory()
                     .issuersOf(ProfileOptions.memberNamed(catalog.roster(), member))
@@ -205,8 +205,9 @@ final class CredentialCommand {
                 System.err.println("Warning: " + e.getMessage());
             }
             if (!isReplaced && !catalog.keys().announcementsOf(member).isEmpty()) {
-                System.err.println("A revocation does not take back your member's secret. If the app had it, one lying member can let it open later"
-                        + " encrypted messages, until you change your authority key. See docs/guides/encryption.md.");
+                System.err.println(
+                        "A revocation does not take back your member's secret. If the app had it, one lying member can let it open later"
+                                + " encrypted messages, until you change your authority key. See docs/guides/encryption.md.");
             }
             return List.of(new Revoke(member, app, chosen, isReplaced));
         });

@@ -1,9 +1,5 @@
 package org.tallystick.simulator;
 
-import org.tallystick.simulator.world.SimulatedMembers;
-import org.tallystick.ledger.governance.CreateTopic;
-import org.tallystick.ledger.governance.Courier;
-import org.tallystick.config.MemberSecret;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,14 +8,18 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.config.MemberSecret;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /** A recovery of group 0 has lost a plain topic of group 1, whose name an encrypted one may take. An app reaches only its home in group 1. */
@@ -85,16 +85,23 @@ class LostTopicFromALyingHomeTest {
     void noEncryptedTopicTakesTheNameWhileAGroupMayStillHostThePlainOne() {
         hosts.cutPowerEverywhere();
         SimulatedMembers founders = exchange.context().founders();
-        exchange.context().checker().apps().secrets().expectKeysOf(founders.roster().exchange(), founders.authority(0));
+        exchange.context()
+                .checker()
+                .apps()
+                .secrets()
+                .expectKeysOf(founders.roster().exchange(), founders.authority(0));
         var owner = new AppProcess(exchange.context(), founders.app(0, Courier.NAME), ClientOptions.DEFAULT);
-        var key = MemberSecret.announcement(founders.roster().exchange(), founders.roster().memberName(0), List.of(founders.authority(0)));
+        var key = MemberSecret.announcement(
+                founders.roster().exchange(), founders.roster().memberName(0), List.of(founders.authority(0)));
         var created = new ArrayList<Object>();
         owner.use(client -> owner.whenDone(client.encryption().announce(key), created::add, owner::onUnexpected));
         exchange.runUntil(() -> created.size() == 1);
 
-        owner.use(client -> owner.whenDone(client.createTopic(new CreateTopic("payments", 1).encrypted()), created::add, owner::onUnexpected));
+        owner.use(client -> owner.whenDone(
+                client.createTopic(new CreateTopic("payments", 1).encrypted()), created::add, owner::onUnexpected));
 
-        assertThat(exchange.reaches(() -> created.size() == 2, 20 * World.SECOND)).isFalse();
+        assertThat(exchange.reaches(() -> created.size() == 2, 20 * World.SECOND))
+                .isFalse();
         hosts.startAll();
         exchange.runUntil(() -> created.size() == 2);
     }

@@ -105,15 +105,21 @@ public final class DecisionSpread {
     /** A group that has not heard of a recovery may still host a lost plain topic of that name, and vouch for it to new publishers. */
     CompletableFuture<Void> ruleOutAPlainNamesakeOf(String topic) {
         Catalog catalog = governance.catalog();
-        if (catalog.recovery() == 0 || catalog.roster().groups().size() == 1
-                || catalog.everCreated(topic).filter(found -> !found.isEncrypted() || !catalog.keys().grantsOf(found).isEmpty()).isPresent()) {
+        if (catalog.recovery() == 0
+                || catalog.roster().groups().size() == 1
+                || catalog.everCreated(topic)
+                        .filter(found -> !found.isEncrypted()
+                                || !catalog.keys().grantsOf(found).isEmpty())
+                        .isPresent()) {
             return CompletableFuture.completedFuture(null);
         }
         return groupsBehind(GroupTree.ROOT + 1, routes.requestDeadline()).thenAccept(behind -> {
             if (!behind.isEmpty()) {
-                throw new ClientException(Failure.UNAVAILABLE,
-                        "Nothing was created. A recovery may have lost a plain topic called " + topic + ", and no quorum in " + namesOf(behind)
-                        + " says that it knows of that recovery. See to those nodes, and try again.");
+                throw new ClientException(
+                        Failure.UNAVAILABLE,
+                        "Nothing was created. A recovery may have lost a plain topic called " + topic
+                                + ", and no quorum in " + namesOf(behind)
+                                + " says that it knows of that recovery. See to those nodes, and try again.");
             }
         });
     }

@@ -1,8 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.client.engine.keys.TopicKeys;
-import org.tallystick.ledger.governance.Revoke;
-import org.tallystick.ledger.governance.Motion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.keys.GrantWriter;
 import org.tallystick.client.engine.keys.KeyHolder;
+import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.engine.subscribe.SubscriberEngine;
@@ -48,6 +46,8 @@ import org.tallystick.ledger.governance.GrowTopic;
 import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicKeyId;
 import org.tallystick.ledger.log.Limits;
@@ -120,9 +120,12 @@ class EncryptedTopicTest {
     @Test
     @KnownBug("KC-9")
     void aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn() {
-        var revocation = new Motion(1, 1, exchange.wallMillis() + 60_000, "", List.of(new Revoke("member-1", "stolen", null)));
+        var revocation =
+                new Motion(1, 1, exchange.wallMillis() + 60_000, "", List.of(new Revoke("member-1", "stolen", null)));
         var thief = new KeyHolder(exchange.appOf(1, "stolen").identity);
-        exchange.write(Catalog.GOVERNANCE_PARTITION, List.of(exchange.log.open(revocation).encode()));
+        exchange.write(
+                Catalog.GOVERNANCE_PARTITION,
+                List.of(exchange.log.open(revocation).encode()));
         setReaders(ALL_THREE);
         exchange.runFor(120_000);
 
@@ -130,7 +133,9 @@ class EncryptedTopicTest {
 
         assertThat(read(2, 1).texts()).containsExactly("later");
         Catalog catalog = exchange.log.catalog;
-        assertThat(new TopicKeys(catalog.topic(TOPIC).orElseThrow(), catalog, thief).lacksKeyOf(later)).as("the thief lacks the key").isTrue();
+        assertThat(new TopicKeys(catalog.topic(TOPIC).orElseThrow(), catalog, thief).lacksKeyOf(later))
+                .as("the thief lacks the key")
+                .isTrue();
     }
 
     @Test

@@ -147,7 +147,8 @@ public final class TopicAdmin {
     /** Connect passes over a refusal for want of rights in silence, and then waits for the topic. */
     private static Throwable withItsReason(Throwable error, CreateTopic command) {
         return KafkaErrors.is(Failure.NO_KEY, error)
-                ? new PolicyViolationException("The topic '" + command.name() + "' is to be encrypted. " + KafkaErrors.causeOf(error).getMessage())
+                ? new PolicyViolationException("The topic '" + command.name() + "' is to be encrypted. "
+                        + KafkaErrors.causeOf(error).getMessage())
                 : error;
     }
 

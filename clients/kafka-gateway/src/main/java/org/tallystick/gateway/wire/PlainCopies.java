@@ -32,7 +32,8 @@ public final class PlainCopies {
     private static final Pattern OF_STREAMS = Pattern.compile("-([^-]+|K(STREAM|TABLE)-.*)" + ENDING);
 
     /** The IDs of one Streams process's clients have the same beginning. */
-    private static final Pattern STREAMS_CLIENT = Pattern.compile("(.+)-(StreamThread-.*|StateUpdater-.*|global-consumer)");
+    private static final Pattern STREAMS_CLIENT =
+            Pattern.compile("(.+)-(StreamThread-.*|StateUpdater-.*|global-consumer)");
 
     private static final Pattern OF_SPRING = Pattern.compile("(.+)(-dlt|\\.DLT|-retry(-\\d+)?)");
     private static final String CONNECTS_DEAD_LETTERS = "connector-dlq-producer-";

@@ -1,6 +1,5 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.crypto.VerifyingKey;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowKey;

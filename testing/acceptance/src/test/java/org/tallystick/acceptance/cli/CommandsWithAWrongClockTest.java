@@ -86,7 +86,9 @@ class CommandsWithAWrongClockTest {
         offBy(Duration.ofMinutes(2), "status");
         assertThat(offBy(Duration.ofMinutes(-25), "status")).contains("no answer");
 
-        tally("subscribe customs.status-1 --from-beginning --max 2 --idle 30").finish().succeeded();
+        tally("subscribe customs.status-1 --from-beginning --max 2 --idle 30")
+                .finish()
+                .succeeded();
     }
 
     private TallyProcess tally(String arguments) {

@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -32,8 +33,12 @@ class EncryptionAfterALeaverTest {
 
             String asNewcomer = " --authority rail.key --roster latest.json";
             exchange.tally("credential issue teller" + asNewcomer).succeeded();
-            assertThat(exchange.tally("credential list" + asNewcomer).succeeded().out()).containsPattern("teller +revoked");
-            assertThat(exchange.as(0, "credential revoke clerk").succeeded().err()).contains("does not take back");
+            assertThat(exchange.tally("credential list" + asNewcomer)
+                            .succeeded()
+                            .out())
+                    .containsPattern("teller +revoked");
+            assertThat(exchange.as(0, "credential revoke clerk").succeeded().err())
+                    .contains("does not take back");
             exchange.start("publish private").type("secret\n").finish().succeeded();
             exchange.start("publish shared --timeout 15")
                     .type("secret\n")
