@@ -697,6 +697,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-404](bug-ops-404.md) | OPS-404: a recovery read each store only up to its first gap |
 | [bug-ops-407](bug-ops-407.md) | OPS-407: one change of keys made a recovery ignore the stored governance log |
 | [bug-rev-7](bug-rev-7.md) | REV-7: the simulator excused or undid damage to cold history |
+| [bug-kb-24](bug-kb-24.md) | KB-24: tiny messages fill the disks within the shares (open) |
+| [bug-ops-1009](bug-ops-1009.md) | OPS-1009: rot in a state file made a recovery lose intact messages, and show no loss |
 | [bug-ops-1006](bug-ops-1006.md) | OPS-1006: a node of level 1 that had rotated its key refused the upgrade |
 | [bug-ops-1004](bug-ops-1004.md) | OPS-1004: the checks passed a data folder that had lost its stamp |
 | [bug-new-disks-102](bug-new-disks-102.md) | NEW-DISKS-102: a damaged copy of the roster stopped a node's start |

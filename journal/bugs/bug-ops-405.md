@@ -15,6 +15,7 @@ To keep the batches under a new record would need a certificate for a governance
 
 **The messages are saved.** A model that checked this argument found that it holds for the topic, but not for its messages. `tally recover rescue` now verifies the segments against the roster, and writes their messages out by partition number. It claims no name.
 The segments used to be deleted after 30 days, and now also wait for that command. Sealed messages stay sealed.
+Its first version took one batch for each height, as a model found by reading. It now writes every lost branch (`LostMessagesTest`).
 
 An app's receipt can prove the topic's name and place, by a checkpoint of the governance log. That is not enough to bring the topic back: every node replays that log's batches, and a checkpoint holds only hashes of them. Nor would it show a later change of the rights.
 

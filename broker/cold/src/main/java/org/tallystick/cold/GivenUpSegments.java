@@ -1,5 +1,8 @@
 package org.tallystick.cold;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,14 +28,13 @@ public final class GivenUpSegments {
         return bucket.partitions();
     }
 
-    /** @param keptHeight how much is kept of a log, by the number of the last recovery that it had been through */
-    public Remains of(int partition, IntToLongFunction keptHeight) throws IOException {
-        return new Segments(
-                bucket,
-                bucket.namesFrom(partition, keptHeight.applyAsLong(0) + 1, BackupUpdate.MAX_SEGMENTS).stream()
-                        .filter(name -> name.lastHeight() > keptHeight.applyAsLong(name.recovery()))
-                        .toList(),
-                keptHeight);
+    /** Those that reach beyond that height, by the last recovery before they were written. Each recovery's are of one branch. */
+    public SortedMap<Integer, Remains> above(int partition, long height) throws IOException {
+        var branches = new TreeMap<Integer, Remains>();
+        bucket.namesFrom(partition, height + 1, BackupUpdate.MAX_SEGMENTS).stream()
+                .collect(Collectors.groupingBy(SegmentName::recovery))
+                .forEach((recovery, names) -> branches.put(recovery, new Segments(bucket, names)));
+        return branches;
     }
 
     /** Their messages are now stored elsewhere, so a {@linkplain LostTopics lost topic's} segments may expire. */
@@ -42,14 +44,13 @@ public final class GivenUpSegments {
         }
     }
 
-    private record Segments(NodeBucket bucket, List<SegmentName> names, IntToLongFunction keptHeight)
+    private record Segments(NodeBucket bucket, List<SegmentName> names)
             implements Remains {
         @Override
         public long nextAfter(long height) {
             return names.stream()
                     .filter(name -> name.lastHeight() > height)
-                    .mapToLong(name -> Math.max(name.afterHeight(), keptHeight.applyAsLong(name.recovery())))
-                    .map(before -> Math.max(before, height) + 1)
+                    .mapToLong(name -> Math.max(name.afterHeight(), height) + 1)
                     .min()
                     .orElse(Long.MAX_VALUE);
         }

@@ -663,9 +663,9 @@ class ColdFolderTest extends ColdHistoryContract {
 
         Remains remains = new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
                 .givenUpBy(log.seat())
-                .of(PARTITION, _ -> 3);
+                .above(PARTITION, 3).firstEntry().getValue();
 
-        assertThat(remains.nextAfter(0)).isEqualTo(4);
+        assertThat(remains.nextAfter(3)).isEqualTo(4);
         assertThat(remains.rangeWith(10)).isEmpty();
         for (long height : new long[] {9, 11}) {
             assertThat(remains.fragmentsAt(height)

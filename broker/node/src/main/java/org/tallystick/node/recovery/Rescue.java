@@ -46,8 +46,6 @@ import org.tallystick.storage.history.SetAside;
  * since it has no gaps (P2) and needs its topic's creation (P10). But this node may have their only copy.
  */
 public final class Rescue {
-    private static final int REMEMBERED_SIGNATURES = 1024;
-
     /** @param isCertified false if only its publisher's signature vouches for it, and nothing for its place */
     public record Found(BatchHeader batch, long firstOffset, Slice slice, boolean isCertified) {}
 
@@ -62,9 +60,7 @@ public final class Rescue {
     private final NodeConfig config;
     private final Roster roster;
     private final RecoveryBases bases;
-    private final Verifier verifier;
     private final Consumer<String> notes;
-    private final SignatureCache credentials = new SignatureCache(REMEMBERED_SIGNATURES);
 
     /** @throws ConfigException unless a quorum has signed a recovery of this node's group in that folder */
     public Rescue(NodeConfig config, Path folder, Consumer<String> notes) throws IOException {
@@ -80,8 +76,6 @@ public final class Rescue {
             throw new ConfigException("Nothing was done, because the recovery is of another group than this node.");
         }
         bases = signed.bases();
-        // This node took these proofs while their keys were in use.
-        verifier = new Verifier(roster, new ProofCache(REMEMBERED_SIGNATURES)).trustingRetiredKeys();
     }
 
     /** It changes nothing in the data folder. */
@@ -106,36 +100,27 @@ public final class Rescue {
         partitions.addAll(cold == null ? List.of() : cold.partitions());
         partitions.remove(Catalog.GOVERNANCE_PARTITION);
         for (int partition : partitions) {
+            var lost = new LostMessages(roster);
             RecoveredPartition stored = onDisk.get(partition);
-            QuorumProof lock = stored == null ? null : stored.lock();
-            long kept = lock == null
-                    ? Long.MAX_VALUE
-                    : keptHeight(partition, lock.leaf().view());
-            var sources = new ArrayList<Source>();
-            if (kept < store.height(partition)) {
-                sources.add(new Source(store.localLog().remainsOf(partition), kept));
+            if (stored != null && stored.lock() != null) {
+                long lockView = stored.lock().leaf().view();
+                Remains certified = store.localLog().remainsOf(partition);
+                long headView = certified.rangeWith(Math.max(1, store.height(partition)))
+                        .map(last -> last.certificate().leaf().view())
+                        .orElse(lockView);
+                lost.add(certified, keptHeight(partition, Math.min(headView, lockView)));
+                lost.add(new Locked(stored.lockedBatches()), keptHeight(partition, lockView));
             }
             SetAside aside = setAside.get(partition);
             if (aside != null) {
-                sources.add(new Source(
-                        aside, keptHeight(partition, aside.end().leaf().view())));
+                lost.add(aside, keptHeight(partition, aside.end().leaf().view()));
             }
             if (cold != null) {
-                sources.add(new Source(
-                        cold.of(
-                                partition,
-                                number -> keptHeight(
-                                        partition,
-                                        LeaderSchedule.firstViewOf(
-                                                number, roster.members().size()))),
-                        0));
+                cold.above(partition, keptHeight(partition, 0))
+                        .forEach((recovery, segments) -> lost.add(
+                                segments, keptHeight(partition, LeaderSchedule.firstViewOf(recovery, roster.members().size()))));
             }
-            long reached = Math.max(kept, writeAll(sources, sink));
-            for (Batch batch : stored == null ? List.<Batch>of() : stored.lockedBatches()) {
-                if (batch.height() > reached) {
-                    writeSigned(List.of(Remains.Fragment.of(batch)), sink);
-                }
-            }
+            lost.writeTo(sink);
         }
         sink.sync();
         for (int partition : partitions) {
@@ -145,9 +130,6 @@ public final class Rescue {
         }
     }
 
-    /** It counts only above that height. */
-    private record Source(Remains remains, long keptHeight) {}
-
     /** How much is kept of a log that ends in that view. */
     private long keptHeight(int partition, long view) {
         return bases.basesAfter(partition, view).stream()
@@ -156,82 +138,21 @@ public final class Rescue {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Returns the last height that any of them has. */
-    private long writeAll(List<Source> sources, Sink sink) throws IOException {
-        long reached = 0;
-        for (long next = nextAfter(0, sources); next < Long.MAX_VALUE; next = nextAfter(reached, sources)) {
-            reached = writeFrom(next, sources, sink);
+    /** Batches that have no certificate here, lowest first. Another node may have had one. */
+    record Locked(List<Batch> batches) implements Remains {
+        @Override
+        public long nextAfter(long height) {
+            return batches.stream().mapToLong(Batch::height).filter(next -> next > height).findFirst().orElse(Long.MAX_VALUE);
         }
-        return reached;
-    }
 
-    private static long nextAfter(long height, List<Source> sources) {
-        return sources.stream()
-                .mapToLong(source -> source.remains.nextAfter(Math.max(height, source.keptHeight)))
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
-    /** Returns the last height that it has dealt with. */
-    private long writeFrom(long height, List<Source> sources, Sink sink) throws IOException {
-        var fragments = new ArrayList<Remains.Fragment>();
-        for (Source source : sources) {
-            if (height <= source.keptHeight) {
-                continue;
-            }
-            Optional<CertifiedRange> range = source.remains.rangeWith(height).filter(this::isProven);
-            if (range.isPresent()) {
-                writeCertified(range.get(), height, sink);
-                return range.get().last().height();
-            }
-            fragments.addAll(source.remains.fragmentsAt(height));
+        @Override
+        public Optional<CertifiedRange> rangeWith(long height) {
+            return Optional.empty();
         }
-        writeSigned(fragments, sink);
-        return height;
-    }
 
-    private static void writeCertified(CertifiedRange range, long fromHeight, Sink sink) throws IOException {
-        for (Batch batch : range.batches()) {
-            long offset = batch.header().firstOffset();
-            for (Slice slice : batch.height() < fromHeight ? List.<Slice>of() : batch.slices()) {
-                sink.add(new Found(batch.header(), offset, slice, true));
-                offset += slice.count();
-            }
-        }
-    }
-
-    /** @param copies of one batch */
-    private void writeSigned(List<Remains.Fragment> copies, Sink sink) throws IOException {
-        var found = new HashMap<Digest, Found>();
-        for (Remains.Fragment copy : copies) {
-            long offset = copy.header().firstOffset();
-            for (Slice slice : copy.slices()) {
-                if (slice.partition() == copy.header().partition()
-                        && isSigned(slice, copy.header().epoch())) {
-                    found.putIfAbsent(slice.digest(), new Found(copy.header(), offset, slice, false));
-                }
-                offset += slice.count();
-            }
-        }
-        for (Found next : found.values().stream()
-                .sorted(Comparator.comparingLong(Found::firstOffset))
-                .toList()) {
-            sink.add(next);
-        }
-    }
-
-    private boolean isSigned(Slice slice, int epoch) {
-        Authorship authorship = slice.authorship();
-        return authorship.isSignedByPublisher(roster.exchange(), slice.header())
-                && authorship.credential(slice.header()).wasValidIn(epoch, roster, credentials);
-    }
-
-    private boolean isProven(CertifiedRange range) {
-        try {
-            verifier.verify(range);
-            return true;
-        } catch (InvalidProofException e) {
-            return false;
+        @Override
+        public List<Fragment> fragmentsAt(long height) {
+            return batches.stream().filter(batch -> batch.height() == height).map(Fragment::of).toList();
         }
     }
 }
