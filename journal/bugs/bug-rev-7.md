@@ -6,8 +6,8 @@
 
 **Cause.** Both had been added after seeds failed, and reached further than their reasons.
 
-**Fix.** Damage is excused only below a certified trim point. Rot stays in every run whose recoveries may lose nothing.
+**Fix.** Damage is excused only below a certified trim point. Rot stays through every disaster that leaves more than f sound members, one of which must hold each batch.
 
-**Cost and limits.** In runs that may lose every disk, rot is still undone with the loss, since it could hit the last copy.
+**Cost and limits.** After a worse disaster, rot is still undone with the loss of a disk, since it could hit the last copy. Only single tests have that case, such as `BackToTheEpochOfTheBackupsTest#storesWithGapsBridgeEachOther`.
 
 **Test.** The simulator, with `--cold` and recoveries.

@@ -37,9 +37,6 @@ final class RandomRecoveries {
         this.mayLose = mayLose;
         world = group.context().world();
         dice = world.dice();
-        if (mayLose) {
-            members().forEach(machine -> machine.storage().mayComeToHoldTheOnlyCopy());
-        }
         backUpSome();
         world.repeat(3 * World.SECOND, storm::isRaging, this::backUpSome);
         world.repeat(World.SECOND, () -> true, this::rebuildAStrayedNode);
@@ -89,6 +86,9 @@ final class RandomRecoveries {
         if (mayLose && dice.chance(0.6)) {
             lostCount = Math.max(
                     0, lostCount - dice.nextInt(1, group.context().founders().maxFaulty() + 1));
+        }
+        if (mayLose && unimpaired.size() - missingCount - lostCount <= group.context().founders().maxFaulty()) {
+            members().forEach(machine -> machine.storage().mayComeToHoldTheOnlyCopy());
         }
         List<SimulatedMachine> missing = unimpaired.subList(0, missingCount);
         List<SimulatedMachine> lost = unimpaired.subList(missingCount, missingCount + lostCount);

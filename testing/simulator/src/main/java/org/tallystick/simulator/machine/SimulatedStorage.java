@@ -325,8 +325,8 @@ public final class SimulatedStorage {
     }
 
     /**
-     * For runs in which every disk may be lost. Nobody could mend rot in the last copy, so there the object store's rot goes with the
-     * disk. In all other runs it stays, and a recovery must succeed from the other members.
+     * For a disaster that leaves no more than f sound members. Nobody could mend rot in the last copy, so from then on the object
+     * store's rot goes with the disk. Until then it stays, and a recovery must succeed from the other members.
      */
     public void mayComeToHoldTheOnlyCopy() {
         mayHoldTheOnlyCopy = true;
