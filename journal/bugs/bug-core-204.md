@@ -10,5 +10,6 @@
 A retention of under 16 minutes is left as it was. To trim between marks was rejected: every voter would have to read old history before it could vote.
 
 **Cost.** A partition that takes over 1 MiB a minute has more checkpoints. The processor time was not measured. Two cases of `RateQuotasTest` took the height for the number of slices, and now count those.
+`RoomForEveryoneTest` allows for the checkpoint's 512 bytes. `RecoveryFromARottenDiskTest` needs its rotten message to be the last batch, and so has a retention of 15 minutes.
 
 **Test.** `LogSummaryTest.aNewSizeLimitAlsoFreesWhatWasLoggedJustBeforeIt`.

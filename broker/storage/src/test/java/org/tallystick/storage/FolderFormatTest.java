@@ -18,7 +18,7 @@ import org.tallystick.storage.journal.FolderStamp;
 /** The data folder's version, and what it stands for. */
 class FolderFormatTest {
     /** By the version in the stamp. testing/samples/README.md says when an entry may change. */
-    private static final Map<Integer, String> HASHES = Map.of(12, "a1e201cc5d869a54", 13, "ed26d3a0c3f3ca97");
+    private static final Map<Integer, String> HASHES = Map.of(12, "a1e201cc5d869a54", 13, "330540bf85224019");
 
     @Test
     void theBytesOfAFolderDoNotChangeUnlessItsVersionDoes() throws Exception {

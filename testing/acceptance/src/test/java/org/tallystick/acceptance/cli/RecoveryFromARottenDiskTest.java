@@ -196,10 +196,19 @@ class RecoveryFromARottenDiskTest {
         assertThat(onNode("enact", 0).succeeded().out()).contains("tally recover rescue");
     }
 
-    /** OPS-1003. A restart cuts the journal just as the report does. The app of the later messages is numbered behind the damage. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void allThatFollowsRotInTheJournalIsKept(boolean hasRestarted) throws IOException {
+    /** OPS-1003. */
+    @Test
+    void allThatFollowsRotInTheJournalIsKept() throws IOException {
+        assertThatRotInTheJournalLosesNothing(false);
+    }
+
+    @Test
+    void alsoIfARestartHasAlreadyCutTheJournal() throws IOException {
+        assertThatRotInTheJournalLosesNothing(true);
+    }
+
+    /** The app of the later messages is numbered behind the damage. */
+    private void assertThatRotInTheJournalLosesNothing(boolean hasRestarted) throws IOException {
         int behind = 2;
         paddingBytes = 0;
         log("rotten", List.of(behind, SURVIVOR), "rotten message");
@@ -254,9 +263,9 @@ class RecoveryFromARottenDiskTest {
                 .contains("last message");
     }
 
-    /** Each message gets a certificate of its own, which those members then hold. */
+    /** Each message gets a certificate of its own, which those members then hold. Under this retention their size brings no checkpoint. */
     private void log(String topic, List<Integer> holders, String... messages) {
-        tally("topic create " + topic + " --partitions 1").succeeded();
+        tally("topic create " + topic + " --partitions 1 --retention 15m").succeeded();
         for (String message : messages) {
             start("publish " + topic + " --timeout 120")
                     .type(message + " ".repeat(paddingBytes) + "\n")

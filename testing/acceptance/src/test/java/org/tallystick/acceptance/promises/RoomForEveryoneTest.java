@@ -146,7 +146,7 @@ class RoomForEveryoneTest {
             flood.abort();
             Wait.on(other.newPublisher(PublisherOptions.DEFAULT).send(OutgoingMessage.ofText("releases", "unharmed")));
             assertThat(metrics(files))
-                    .containsPattern("tallystick_shares_disk_used_bytes\\{.*peer=\"" + bank + "\"} 104[0-9]{4}")
+                    .containsPattern("tallystick_shares_disk_used_bytes\\{.*peer=\"" + bank + "\"} 10(49|50)[0-9]{3}")
                     .containsPattern("tallystick_shares_governance_apps_limit_bytes\\{.*peer=\"" + bank + "\"} 4096");
 
             enact(
