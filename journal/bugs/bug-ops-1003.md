@@ -11,6 +11,6 @@ A recovery searches all such files for batches and proofs at every byte (`Sieve`
 
 **What else was weighed.** To replay past the bad frame would give a running node a state that it never was in. A replay would also misnumber the apps, which get their numbers in the order of the certificates. So each number is found anew, by a slice's signature.
 
-**Cost and limits.** A start after rot needs room for one more segment. A batch cannot be read if the damage took the only record that spells its app out, and that is shown as a `LOSS`. Rot in the very last frame still looks like a torn write.
+**Cost and limits.** A start after rot needs room for one more segment. A batch cannot be read if the damage took the only record that spells its app out, and [no other member](bug-store-1301.md) knows the app. That is shown as a `LOSS`. Rot in the very last frame still looks like a torn write.
 
 **Test.** `RecoveryFromARottenDiskTest#allThatFollowsRotInTheJournalIsKept` and `aGapInTheJournalIsShownAsALoss`. `SetAsideTest`.

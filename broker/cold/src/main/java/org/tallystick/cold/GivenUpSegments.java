@@ -1,15 +1,14 @@
 package org.tallystick.cold;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.function.IntToLongFunction;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.tallystick.cold.segment.SegmentDirectory;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.ledger.codec.MalformedException;
@@ -44,8 +43,7 @@ public final class GivenUpSegments {
         }
     }
 
-    private record Segments(NodeBucket bucket, List<SegmentName> names)
-            implements Remains {
+    private record Segments(NodeBucket bucket, List<SegmentName> names) implements Remains {
         @Override
         public long nextAfter(long height) {
             return names.stream()

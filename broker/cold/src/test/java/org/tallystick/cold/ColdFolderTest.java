@@ -663,7 +663,9 @@ class ColdFolderTest extends ColdHistoryContract {
 
         Remains remains = new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
                 .givenUpBy(log.seat())
-                .above(PARTITION, 3).firstEntry().getValue();
+                .above(PARTITION, 3)
+                .firstEntry()
+                .getValue();
 
         assertThat(remains.nextAfter(3)).isEqualTo(4);
         assertThat(remains.rangeWith(10)).isEmpty();

@@ -45,6 +45,7 @@ import org.tallystick.storage.history.LocalLog;
 import org.tallystick.storage.history.RangeReader;
 import org.tallystick.storage.history.ScrubProgress;
 import org.tallystick.storage.history.SetAside;
+import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.JournalFrame;
 import org.tallystick.storage.state.StoreState;
@@ -307,8 +308,13 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     /** See {@link SetAside#in}. It reads all those files. */
-    public SortedMap<Integer, SetAside> setAside(Predicate<QuorumProof> counts) throws IOException {
-        return SetAside.in(disk, stamp, storeState.appNumbers(), counts);
+    public SortedMap<Integer, SetAside> setAside(SetAside.OthersApps others, Predicate<QuorumProof> counts)
+            throws IOException {
+        return SetAside.in(disk, stamp, storeState.appNumbers(), others, counts);
+    }
+
+    public List<AppNumbers.App> numberedApps() {
+        return storeState.appNumbers().all();
     }
 
     @Override

@@ -91,7 +91,7 @@ class SetAsideTest {
     }
 
     private static SetAside setAsideIn(Store store) throws IOException {
-        return Objects.requireNonNull(store.setAside(_ -> true).get(PARTITION));
+        return Objects.requireNonNull(store.setAside(List::of, _ -> true).get(PARTITION));
     }
 
     private static List<Digest> certifiedIn(Store store, long fromHeight) throws IOException {

@@ -87,7 +87,9 @@ final class RandomRecoveries {
             lostCount = Math.max(
                     0, lostCount - dice.nextInt(1, group.context().founders().maxFaulty() + 1));
         }
-        if (mayLose && unimpaired.size() - missingCount - lostCount <= group.context().founders().maxFaulty()) {
+        if (mayLose
+                && unimpaired.size() - missingCount - lostCount
+                        <= group.context().founders().maxFaulty()) {
             members().forEach(machine -> machine.storage().mayComeToHoldTheOnlyCopy());
         }
         List<SimulatedMachine> missing = unimpaired.subList(0, missingCount);

@@ -310,7 +310,9 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         recoverFromStoresOfLevelTwo();
         GivenUpSegments givenUp =
                 bucket.open().givenUpBy(new Seat(exchange.context().keyring().latest(), 0, CUSTOMS));
-        assertThat(givenUp.above(lost.partitionId(0), 0).firstEntry().getValue()
+        assertThat(givenUp.above(lost.partitionId(0), 0)
+                        .firstEntry()
+                        .getValue()
                         .rangeWith(1)
                         .orElseThrow()
                         .first()

@@ -43,9 +43,13 @@ final class LostMessages {
         @Nullable
         Batch certifiedAt(long height) throws IOException {
             if (range == null || range.last().height() < height) {
-                range = remains.rangeWith(height).filter(LostMessages.this::isProven).orElse(null);
+                range = remains.rangeWith(height)
+                        .filter(LostMessages.this::isProven)
+                        .orElse(null);
             }
-            return range == null ? null : range.batches().get((int) (height - range.first().height()));
+            return range == null
+                    ? null
+                    : range.batches().get((int) (height - range.first().height()));
         }
     }
 

@@ -44,6 +44,7 @@ import org.tallystick.node.RollbackMark;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.device.StorageException;
+import org.tallystick.storage.journal.AppNumbers;
 
 /** The steps of a recovery that a node's operator takes, while the node is stopped. Each throws {@link ConfigException} if refused. */
 public final class NodeRecovery {
@@ -102,11 +103,11 @@ public final class NodeRecovery {
     public Reported report(int number) throws IOException {
         boolean hasCold = onDataFolder((store, cold) -> {
             RecoveredState state = new RollbackMark(config, _ -> {}).settle(store, store.recovered());
-            new SetAsideHistory(store, seat).putBack(journalOf(store));
+            new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
             return addColdHistory(store, cold, state, (_, _) -> Optional.empty());
         });
         return onStoppedNode(hasCold, (replica, store, _) -> {
-            List<Integer> cutOff = new SetAsideHistory(store, seat).addTo(replica);
+            List<Integer> cutOff = new SetAsideHistory(store, seat, folder).addTo(replica);
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
@@ -137,7 +138,7 @@ public final class NodeRecovery {
         boolean hasCold = config.cold() != null
                 && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered(), this::suppliedAfter));
         return onStoppedNode(hasCold, (replica, store, inCold) -> {
-            var setAside = new SetAsideHistory(store, seat);
+            var setAside = new SetAsideHistory(store, seat, folder);
             setAside.addTo(replica);
             StoppedReplica.Spares others =
                     (partition, height) -> setAside.after(partition, height).or(() -> suppliedAfter(partition, height));
@@ -147,6 +148,7 @@ public final class NodeRecovery {
                 int number = folder.statedReportOf(seat.member()).orElseThrow().number();
                 return writeSupply(
                         replica,
+                        List.of(),
                         RecoveryFolder.Kind.governanceIn(seat.groupId()),
                         number,
                         (out, _) -> replica.supplyGovernance(out),
@@ -176,6 +178,7 @@ public final class NodeRecovery {
                     .toList();
             return writeSupply(
                     replica,
+                    store.numberedApps(),
                     RecoveryFolder.Kind.BATCHES,
                     number,
                     (out, beyondGaps) -> {
@@ -204,6 +207,7 @@ public final class NodeRecovery {
 
     private long writeSupply(
             StoppedReplica replica,
+            List<AppNumbers.App> apps,
             RecoveryFolder.Kind kind,
             int number,
             BiConsumer<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
@@ -217,6 +221,7 @@ public final class NodeRecovery {
                         kind.equals(RecoveryFolder.Kind.BATCHES)
                                 ? replica.status().signed()
                                 : null,
+                        apps,
                         (out, beyondGaps) -> {
                             ranges.accept(out, beyondGaps);
                             return replica.damage().isEmpty();

@@ -3,8 +3,6 @@ package org.tallystick.node.recovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,20 +16,13 @@ import org.tallystick.config.ConfigException;
 import org.tallystick.config.Folders;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.RecoveredPartition;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
-import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.ProofCache;
-import org.tallystick.ledger.proof.QuorumProof;
-import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
@@ -59,6 +50,7 @@ public final class Rescue {
 
     private final NodeConfig config;
     private final Roster roster;
+    private final RecoveryFolder files;
     private final RecoveryBases bases;
     private final Consumer<String> notes;
 
@@ -67,10 +59,8 @@ public final class Rescue {
         this.config = config;
         this.notes = notes;
         roster = config.seat().roster();
-        int signedIn = new RecoveryFolder(folder, roster)
-                .approvedRecovery()
-                .signedIn(roster)
-                .orElse(roster.epoch());
+        files = new RecoveryFolder(folder, roster);
+        int signedIn = files.approvedRecovery().signedIn(roster).orElse(roster.epoch());
         SignedRecovery signed = new RecoveryFolder(folder, roster.asOf(signedIn)).approved();
         if (signed.approved().plan().group() != config.seat().groupId()) {
             throw new ConfigException("Nothing was done, because the recovery is of another group than this node.");
@@ -95,7 +85,7 @@ public final class Rescue {
         var onDisk = new HashMap<Integer, RecoveredPartition>();
         store.recovered().partitions().forEach(stored -> onDisk.put(stored.partition(), stored));
         var partitions = new TreeSet<>(onDisk.keySet());
-        Map<Integer, SetAside> setAside = SetAsideHistory.keptBy(RecoveryBases.NONE, store, config.seat());
+        Map<Integer, SetAside> setAside = SetAsideHistory.keptBy(RecoveryBases.NONE, store, config.seat(), files);
         partitions.addAll(setAside.keySet());
         partitions.addAll(cold == null ? List.of() : cold.partitions());
         partitions.remove(Catalog.GOVERNANCE_PARTITION);
@@ -105,7 +95,8 @@ public final class Rescue {
             if (stored != null && stored.lock() != null) {
                 long lockView = stored.lock().leaf().view();
                 Remains certified = store.localLog().remainsOf(partition);
-                long headView = certified.rangeWith(Math.max(1, store.height(partition)))
+                long headView = certified
+                        .rangeWith(Math.max(1, store.height(partition)))
                         .map(last -> last.certificate().leaf().view())
                         .orElse(lockView);
                 lost.add(certified, keptHeight(partition, Math.min(headView, lockView)));
@@ -118,7 +109,11 @@ public final class Rescue {
             if (cold != null) {
                 cold.above(partition, keptHeight(partition, 0))
                         .forEach((recovery, segments) -> lost.add(
-                                segments, keptHeight(partition, LeaderSchedule.firstViewOf(recovery, roster.members().size()))));
+                                segments,
+                                keptHeight(
+                                        partition,
+                                        LeaderSchedule.firstViewOf(
+                                                recovery, roster.members().size()))));
             }
             lost.writeTo(sink);
         }
@@ -142,7 +137,11 @@ public final class Rescue {
     record Locked(List<Batch> batches) implements Remains {
         @Override
         public long nextAfter(long height) {
-            return batches.stream().mapToLong(Batch::height).filter(next -> next > height).findFirst().orElse(Long.MAX_VALUE);
+            return batches.stream()
+                    .mapToLong(Batch::height)
+                    .filter(next -> next > height)
+                    .findFirst()
+                    .orElse(Long.MAX_VALUE);
         }
 
         @Override
@@ -152,7 +151,10 @@ public final class Rescue {
 
         @Override
         public List<Fragment> fragmentsAt(long height) {
-            return batches.stream().filter(batch -> batch.height() == height).map(Fragment::of).toList();
+            return batches.stream()
+                    .filter(batch -> batch.height() == height)
+                    .map(Fragment::of)
+                    .toList();
         }
     }
 }

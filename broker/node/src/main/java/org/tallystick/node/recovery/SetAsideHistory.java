@@ -3,6 +3,7 @@ package org.tallystick.node.recovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,10 +17,13 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.history.SetAside;
+import org.tallystick.storage.journal.AppNumbers;
 
 /** Brings what a store has {@linkplain SetAside set aside} into a recovery. The node's votes stay forgotten, and only proofs come back. */
 final class SetAsideHistory implements StoppedReplica.Spares {
@@ -29,15 +33,16 @@ final class SetAsideHistory implements StoppedReplica.Spares {
     private final Seat seat;
     private final SortedMap<Integer, SetAside> partitions;
 
-    SetAsideHistory(Store store, Seat seat) throws IOException {
+    SetAsideHistory(Store store, Seat seat, RecoveryFolder folder) throws IOException {
         this.store = store;
         this.seat = seat;
-        partitions = keptBy(store.localLog().enactedRecovery(), store, seat);
+        partitions = keptBy(store.localLog().enactedRecovery(), store, seat, folder);
     }
 
-    static SortedMap<Integer, SetAside> keptBy(RecoveryBases recovery, Store store, Seat seat) throws IOException {
+    static SortedMap<Integer, SetAside> keptBy(RecoveryBases recovery, Store store, Seat seat, RecoveryFolder folder)
+            throws IOException {
         var verifier = new Verifier(seat.roster(), new ProofCache(REMEMBERED_SIGNATURES));
-        return store.setAside(proof -> {
+        return store.setAside(() -> appsIn(folder, seat.roster()), proof -> {
             try {
                 verifier.verifyQuorum(
                         proof.leaf().partition() == Catalog.GOVERNANCE_PARTITION ? GroupTree.ROOT : seat.groupId(),
@@ -47,6 +52,19 @@ final class SetAsideHistory implements StoppedReplica.Spares {
                 return false;
             }
         });
+    }
+
+    /** A liar could list another's app under a false credential, which would hide the true one. */
+    private static List<AppNumbers.App> appsIn(RecoveryFolder folder, Roster roster) throws IOException {
+        var apps = new LinkedHashMap<Credential, AppNumbers.App>();
+        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+            new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES)
+                    .apps(roster.members().size())
+                    .forEach(app ->
+                            apps.putIfAbsent(new Credential(app.publisher().app(), app.issuerSignature()), app));
+        }
+        apps.keySet().removeIf(credential -> credential.issuerIn(roster) == null);
+        return List.copyOf(apps.values());
     }
 
     /** Leads each of the folder's logs on as far as there is no gap. A crash only leaves some of that to the next run. */

@@ -25,6 +25,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.journal.AppNumbers;
 
 /**
  * What one node supplies: its last recovery, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then its signature. Ranges and
@@ -37,6 +38,7 @@ final class SupplyFile {
     private static final int SEAL = 3;
     private static final int STRANDED = 4;
     private static final int RECOVERY = 5;
+    private static final int APP = 6;
 
     /** @param isWhole false if damage kept the node from supplying all that it should */
     private record Ending(boolean isWhole, Signature signature) {}
@@ -63,6 +65,7 @@ final class SupplyFile {
             int number,
             SigningKey nodeKey,
             @Nullable SignedRecovery last,
+            List<AppNumbers.App> apps,
             BiPredicate<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
             List<CertifiedHeader> headers)
             throws IOException {
@@ -74,6 +77,7 @@ final class SupplyFile {
             if (last != null) {
                 hashed.accept(out -> out.u8(RECOVERY).put(last));
             }
+            apps.forEach(app -> hashed.accept(out -> out.u8(APP).put(app)));
             boolean isWhole = ranges.test(
                     hashed::accept,
                     range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
@@ -85,13 +89,22 @@ final class SupplyFile {
 
     /** The recovery that its node had last enacted, not yet verified. */
     Optional<SignedRecovery> lastRecovery() throws IOException {
-        var found = new ArrayList<SignedRecovery>();
+        return partsOfKind(RECOVERY, SignedRecovery::read, 1).stream().findFirst();
+    }
+
+    /** Those that its node's journal knows by number, not yet verified. Another node's rot may have taken its only record of one. */
+    List<AppNumbers.App> apps(int members) throws IOException {
+        return partsOfKind(APP, AppNumbers.App::read, members * AppNumbers.MAX_PER_MEMBER);
+    }
+
+    private <T> List<T> partsOfKind(int firstByte, Function<ByteReader, T> read, int most) throws IOException {
+        var found = new ArrayList<T>();
         var _ = folder.read(member, kind, in -> in.raw(in.remaining()), part -> {
-            if (found.isEmpty() && part.length > 0 && part[0] == RECOVERY) {
-                found.add(afterFirstByte(part, SignedRecovery::read));
+            if (found.size() < most && part.length > 0 && part[0] == firstByte) {
+                found.add(afterFirstByte(part, read));
             }
         });
-        return found.stream().findFirst();
+        return found;
     }
 
     /** Returns what is wrong with the file, if anything is. The parts before that have been handed out. */
@@ -118,7 +131,7 @@ final class SupplyFile {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
             } else if (part[0] == STRANDED) {
                 stranded.accept(afterFirstByte(part, SuppliedRange::read));
-            } else if (part[0] != RECOVERY) {
+            } else if (part[0] != RECOVERY && part[0] != APP) {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);
                 lastHeight = next.range().last().height();

@@ -45,7 +45,8 @@ class LostMessagesTest {
         lost.writeTo(new Rescue.Sink() {
             @Override
             public void add(Rescue.Found found) {
-                written.add(found.firstOffset() + " " + new String(found.slice().records().toList().getFirst(), UTF_8));
+                written.add(found.firstOffset() + " "
+                        + new String(found.slice().records().toList().getFirst(), UTF_8));
             }
 
             @Override
@@ -62,7 +63,8 @@ class LostMessagesTest {
         for (String text : texts) {
             var records = Records.of(List.of(text.getBytes(UTF_8)));
             var header = new SliceHeader(new PublisherId(credential.app(), 0), 1, 0, batches.size(), 1, records.root());
-            Authorship signed = Authorship.sign(exchange, credential, KEYS.signing(), List.of(header)).getFirst();
+            Authorship signed = Authorship.sign(exchange, credential, KEYS.signing(), List.of(header))
+                    .getFirst();
             batches.add(Batch.after(head, 0, 0, 1, 1, List.of(new Slice(header, signed, records))));
             head = batches.getLast().head();
         }

@@ -36,6 +36,11 @@ import org.tallystick.storage.journal.Sieve;
 public final class SetAside implements Remains {
     private static final int RANGE_BYTES = Limits.MIB;
 
+    /** Apps that other nodes know. The damage may have taken the only record here that spells one out. */
+    public interface OthersApps {
+        List<AppNumbers.App> read() throws IOException;
+    }
+
     private record Link(long height, Digest hash, Digest parent, Sieve.Place place) {}
 
     private final Sieve sieve;
@@ -57,7 +62,8 @@ public final class SetAside implements Remains {
      * @param counts must check the signatures
      */
     public static SortedMap<Integer, SetAside> in(
-            Disk disk, FolderStamp stamp, AppNumbers apps, Predicate<QuorumProof> counts) throws IOException {
+            Disk disk, FolderStamp stamp, AppNumbers apps, OthersApps others, Predicate<QuorumProof> counts)
+            throws IOException {
         var sieve = new Sieve(disk, stamp, apps);
         var all = new TreeMap<Integer, SetAside>();
         var finds = new Sieve.Finds() {
@@ -77,7 +83,11 @@ public final class SetAside implements Remains {
                 return all.computeIfAbsent(partition, _ -> new SetAside(sieve, counts));
             }
         };
-        for (String file : JournalRepair.setAsideFiles(disk)) {
+        List<String> files = JournalRepair.setAsideFiles(disk);
+        if (!files.isEmpty()) {
+            others.read().forEach(sieve::learn);
+        }
+        for (String file : files) {
             sieve.search(file, finds);
         }
         all.values().forEach(SetAside::findLine);

@@ -25,7 +25,7 @@ import org.tallystick.ledger.log.Slice;
 public final class AppNumbers {
     public static final int UNKNOWN = -1;
 
-    static final int MAX_PER_MEMBER = 4096;
+    public static final int MAX_PER_MEMBER = 4096;
 
     /** @param publisher any of the app's IDs */
     public record App(PublisherId publisher, Signature issuerSignature) implements Encodable {

@@ -32,8 +32,7 @@ final class LooseBatches {
         }
     }
 
-    void learn(Slice slice) {
-        var app = AppNumbers.App.of(slice);
+    void learn(AppNumbers.App app) {
         known.putIfAbsent(app.hash(), app);
     }
 
@@ -61,7 +60,7 @@ final class LooseBatches {
             }
             slices.add(sliceOf(guesses.get(number), header, bytes, in));
             if (number == AppNumbers.UNKNOWN) {
-                learn(slices.getLast());
+                learn(AppNumbers.App.of(slices.getLast()));
             }
         }
         return new Batch(header, slices);

@@ -60,6 +60,10 @@ public final class Sieve {
         loose = new LooseBatches(stamp.exchange(), apps);
     }
 
+    public void learn(AppNumbers.App app) {
+        loose.learn(app);
+    }
+
     /** Earlier files must come first, since a journal spells an app out only until that has its number. */
     public void search(String file, Finds finds) throws IOException {
         long size = disk.size(file);
@@ -96,7 +100,7 @@ public final class Sieve {
             return loose.read(header, bytes, in);
         }
         Batch batch = Batch.read(in);
-        batch.slices().forEach(loose::learn);
+        batch.slices().forEach(slice -> learn(AppNumbers.App.of(slice)));
         return batch;
     }
 

@@ -17,8 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
@@ -32,6 +30,7 @@ import org.tallystick.storage.DataFolder;
 class RecoveryFromARottenDiskTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3);
     private static final List<Integer> WIPED = List.of(0, 1, 2);
+    private static final int BEHIND = 2;
     private static final int SURVIVOR = 3;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -117,12 +116,11 @@ class RecoveryFromARottenDiskTest {
     /** KB-4. Neither holder has the whole log, and the two together do. */
     @Test
     void anotherMembersBatchesBridgeTheDamage() throws IOException {
-        int behind = 2;
-        log("rotten", List.of(behind, SURVIVOR), "first message", "rotten message");
-        exchange.node(behind).stop();
+        log("rotten", List.of(BEHIND, SURVIVOR), "first message", "rotten message");
+        exchange.node(BEHIND).stop();
         log("rotten", List.of(SURVIVOR), "last message");
         exchange.node(SURVIVOR).stop();
-        Path data = exchange.folder().dataFolder(behind);
+        Path data = exchange.folder().dataFolder(BEHIND);
         Path old = Files.move(data, folder.resolve("old"));
         List.of(0, 1).forEach(member -> exchange.node(member).wipe());
         rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
@@ -130,7 +128,7 @@ class RecoveryFromARottenDiskTest {
         ALL.forEach(member -> onNode("report --number 1", member).succeeded());
         Path empty = Files.move(data, folder.resolve("empty"));
         Files.move(old, data);
-        onNode("supply", behind).succeeded();
+        onNode("supply", BEHIND).succeeded();
         Files.move(data, old);
         Files.move(empty, data);
         onNode("supply", SURVIVOR).succeeded();
@@ -147,10 +145,9 @@ class RecoveryFromARottenDiskTest {
     /** KB-4. The two messages share a stored block, whose checksum is wrong. */
     @Test
     void theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches() throws IOException {
-        int behind = 2;
         paddingBytes = 0;
-        log("rotten", List.of(behind, SURVIVOR), "rotten message");
-        exchange.node(behind).stop();
+        log("rotten", List.of(BEHIND, SURVIVOR), "rotten message");
+        exchange.node(BEHIND).stop();
         log("rotten", List.of(SURVIVOR), "last message");
         exchange.node(SURVIVOR).stop();
         List.of(0, 1).forEach(member -> exchange.node(member).wipe());
@@ -158,7 +155,7 @@ class RecoveryFromARottenDiskTest {
 
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
         onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
-        onNode("supply", behind).succeeded();
+        onNode("supply", BEHIND).succeeded();
         onNode("supply", SURVIVOR).succeeded();
         WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
         resume(WIPED);
@@ -209,30 +206,14 @@ class RecoveryFromARottenDiskTest {
 
     /** The app of the later messages is numbered behind the damage. */
     private void assertThatRotInTheJournalLosesNothing(boolean hasRestarted) throws IOException {
-        int behind = 2;
         paddingBytes = 0;
-        log("rotten", List.of(behind, SURVIVOR), "rotten message");
-        exchange.node(behind).stop();
-        tally("credential issue later --roster exchange/roster.json --out later.profile --authority "
-                        + exchange.folder().authorityFile(0))
-                .succeeded();
-        profile = "later.profile";
+        log("rotten", List.of(BEHIND, SURVIVOR), "rotten message");
+        exchange.node(BEHIND).stop();
+        publishAs("later");
         log("rotten", List.of(SURVIVOR), "second message", "third message");
         log("sound", List.of(SURVIVOR), "sound message");
-        exchange.node(SURVIVOR).kill();
-        List.of(0, 1).forEach(member -> exchange.node(member).wipe());
-        rot(exchange.folder().dataFolder(SURVIVOR), "journal-", "rotten message");
-        if (hasRestarted) {
-            NodeConfig config = NodeConfig.read(exchange.folder().configFile(SURVIVOR));
-            DataFolder.open(config.dataFolder(), config.seat(), _ -> {}).close();
-        }
 
-        WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
-        onNode("report --number 1", SURVIVOR).failedSaying("journal was damaged", "supply");
-        onNode("supply", behind).succeeded();
-        onNode("supply", SURVIVOR).succeeded();
-        WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
-        resume(ALL);
+        recoverWithoutALossFromRotIn("rotten message", hasRestarted);
 
         assertThat(tally("subscribe rotten --from-beginning --max 3")
                         .succeeded()
@@ -240,6 +221,48 @@ class RecoveryFromARottenDiskTest {
                 .containsExactly("rotten message", "second message", "third message");
         assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines())
                 .containsExactly("sound message");
+    }
+
+    /** STORE-1301. The journal spells an app out only once. */
+    @Test
+    void anotherMemberTellsWhoseTheMessagesAreIfTheAppsNameHasRotted() throws IOException {
+        paddingBytes = 0;
+        log("rotten", List.of());
+        publishAs("payments-desk");
+        log("rotten", List.of(BEHIND, SURVIVOR), "first message");
+        exchange.node(BEHIND).stop();
+        log("rotten", List.of(SURVIVOR), "last message");
+
+        recoverWithoutALossFromRotIn("payments-desk", false);
+
+        assertThat(tally("subscribe rotten --from-beginning --max 2")
+                        .succeeded()
+                        .lines())
+                .containsExactly("first message", "last message");
+    }
+
+    private void publishAs(String app) {
+        profile = app + ".profile";
+        tally("credential issue " + app + " --roster exchange/roster.json --out " + profile + " --authority "
+                        + exchange.folder().authorityFile(0))
+                .succeeded();
+    }
+
+    private void recoverWithoutALossFromRotIn(String text, boolean hasRestarted) throws IOException {
+        exchange.node(SURVIVOR).kill();
+        List.of(0, 1).forEach(member -> exchange.node(member).wipe());
+        rot(exchange.folder().dataFolder(SURVIVOR), "journal-", text);
+        if (hasRestarted) {
+            NodeConfig config = NodeConfig.read(exchange.folder().configFile(SURVIVOR));
+            DataFolder.open(config.dataFolder(), config.seat(), _ -> {}).close();
+        }
+
+        WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
+        onNode("report --number 1", SURVIVOR).failedSaying("journal was damaged", "supply");
+        onNode("supply", BEHIND).succeeded();
+        onNode("supply", SURVIVOR).succeeded();
+        WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).doesNotContain("LOSS"));
+        resume(ALL);
     }
 
     /** OPS-1003. Nobody else holds the rotten message. */
