@@ -14,7 +14,9 @@ Then 80 records were published. In both runs the restarted consumer got only the
 The commit of 100 is then stored under the new recovery. By reading, Connect's sinks and Spring Kafka also commit without epochs.
 
 **Fix.** Only a commit that names an epoch counts as checked by its consumer, whatever the client.
+That first fix left the script failing. The consumer had joined again and asked for its offset, so it counted as reading the new log, while its app still held the old offset. So a bare commit beyond the end of the log is now stored under the recovery before the last.
+A tool's request for all of a group's offsets also no longer counts as a consumer's check.
 
-**Test.** `OffsetsAcrossGroupsTest#aMembersBareCommitOfALostOffsetDoesNotStand`.
+**Tests.** `OffsetsAcrossGroupsTest#aMembersBareCommitOfALostOffsetDoesNotStand`, and `#norDoesOneBeyondTheEndFromAConsumerThatHasAskedAgain`.
 
 **Cost.** After a recovery that has lost nothing, such a member's first commit of new records fails too, and its group rebalances once. A bare offset does not show which log it is of.

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,7 +93,7 @@ final class DoubtedOffsets {
         return findStarts(partitions, hasJustBegun)
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::watchForItsConsumer))
-                .thenCompose(_ -> Futures.forEach(partitions, this::setBackIfLost))
+                .thenCompose(_ -> Futures.forEach(partitions, asked -> setBackIfLost(asked, last -> onChecked(asked, last))))
                 .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
                 .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of(), List.copyOf(premises)));
     }
@@ -111,7 +112,7 @@ final class DoubtedOffsets {
                                         .forEach(unbegun::add))))
                 .thenCompose(_ -> findStarts(List.copyOf(unbegun), hasJustBegun))
                 .thenCombine(
-                        Futures.forEach(all.byPartition().keySet(), this::setBackIfLost),
+                        Futures.forEach(all.byPartition().keySet(), asked -> setBackIfLost(asked, _ -> {})),
                         (_, _) -> new Resumed(all.with(starts), Map.of(), Map.of(), List.of()));
     }
 
@@ -220,7 +221,7 @@ final class DoubtedOffsets {
     }
 
     /** After a loss, new records take the offsets of those that the group had read. */
-    private CompletableFuture<Void> setBackIfLost(TopicPartition asked) {
+    private CompletableFuture<Void> setBackIfLost(TopicPartition asked, Consumer<LastRecoveries.Last> onJudged) {
         Bookmark stored = saved.byPartition().get(asked);
         long recovery = positions.recoveryOf(asked);
         if (stored == null || recovery == CommitFacts.UNKNOWN_RECOVERY) {
@@ -231,7 +232,7 @@ final class DoubtedOffsets {
                 .of(partition)
                 .thenCompose(last -> recoveries
                         .keptUpTo(partition, stored.nextOffset(), recovery, last.number())
-                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last))));
+                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last)).thenRun(() -> onJudged.accept(last))));
     }
 
     /** Until its first commit, nothing else says of which log a consumer's offset is. */
@@ -262,8 +263,7 @@ final class DoubtedOffsets {
                     asked,
                     kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
-        }
-        onChecked(asked, last);
+}
     }
 
     private void onChecked(TopicPartition asked, LastRecoveries.Last last) {

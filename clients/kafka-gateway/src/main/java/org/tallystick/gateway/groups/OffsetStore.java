@@ -57,6 +57,10 @@ final class OffsetStore {
     private final List<TableWriter> tables;
     private final LastRecoveries recoveries;
     private final CheckedRecoveries checked = new CheckedRecoveries();
+
+    /** The connections that have committed an offset which the log has reached since. */
+    private final CheckedRecoveries withinTheLog = new CheckedRecoveries();
+
     private final DeletedTopics deleted;
     private final SharedGroups sharedGroups;
 
@@ -193,6 +197,7 @@ final class OffsetStore {
         boolean isByAMember = request.generationIdOrMemberEpoch() >= 0;
         var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         CompletableFuture<GroupTable> table = tableOf(group).read();
+        Set<TopicPartition> beyondTheEnd = ConcurrentHashMap.newKeySet();
         var setBacks = new ConcurrentHashMap<TopicPartition, Long>();
         CompletableFuture<?> ready = Futures.forEach(
                         commits.entrySet(),
@@ -200,16 +205,18 @@ final class OffsetStore {
                                 .of(ReceiptTopics.partitionBehind(commit.getKey()))
                                 .thenCompose(last -> {
                                     lastRecoveries.put(commit.getKey(), last.number());
-                                    return isByAMember
-                                            ? table.thenCompose(stored ->
-                                                    lookForALoss(group, commit, caller, stored, last, setBacks))
-                                            : CompletableFuture.<Void>completedFuture(null);
+                                    return CompletableFuture.allOf(lookAtTheEnd(group, commit, caller, last, beyondTheEnd), isByAMember
+ ? table.thenCompose(stored -> lookForALoss(group, commit, caller, stored, last, setBacks))
+ : CompletableFuture.completedFuture(null));
                                 }))
                 .thenCompose(_ -> setBacks.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.runAsync(onLoss, thread));
         TableWriter.FactSource facts = (partition, stored, isSameOffset) -> {
             int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
+if (setBacks.isEmpty() && beyondTheEnd.contains(partition)) {
+return new CommitFacts(last - 1, stored.firstPartitionCount(), false);
+}
             Commit commit = setBacks.isEmpty() ? commits.get(partition) : null;
             int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
             // A higher one is of another cluster, whose offsets have been copied.
@@ -234,6 +241,25 @@ final class OffsetStore {
                                 "A recovery may have lost records that the group had read.");
                     }
                 });
+    }
+
+    /** An app can keep a bare offset from before a loss, even across a rebalance. One that the log has not reached is of an earlier log. */
+    private CompletableFuture<Void> lookAtTheEnd(String group, Map.Entry<TopicPartition, Commit> commit, Caller caller, LastRecoveries.Last last, Set<TopicPartition> beyondTheEnd) {
+        TopicPartition partition = commit.getKey();
+        long connection = caller.connection().number();
+        if (last.number() == 0 || !last.isConfirmed() || commit.getValue().leaderEpoch() >= 0
+                || withinTheLog.readsLogOf(group, partition, connection, last.number())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return app.client().spanOfOffsets(ReceiptTopics.partitionBehind(partition)).thenAccept(span -> {
+            if (commit.getValue().offset() <= span.end().nextOffset()) {
+                withinTheLog.onChecked(group, partition, connection, last.number());
+            } else if (span.possiblyStale()) {
+                throw KafkaErrors.timedOut();
+            } else {
+                beyondTheEnd.add(partition);
+            }
+        });
     }
 
     /** All that a refused commit stores. A group without an offset could not be sent back. */

@@ -366,6 +366,25 @@ class OffsetsAcrossGroupsTest {
     }
 
     @Test
+    void norDoesOneBeyondTheEndFromAConsumerThatHasAskedAgain() throws IOException {
+        var partition = new TopicPartition(TOPIC, 0);
+        createTopicIn(1);
+        publish(5);
+        BackupsOfGroupOne.backUp(rig);
+        publish(5);
+        commit("billing", 8);
+        BackupsOfGroupOne.restoreAndRecover(rig);
+        GatewayRig.until("the gateway knew of the loss", () -> resumed("billing", 0) == 5);
+        try (var consumer = rig.consumer("group.id=billing", "enable.auto.commit=false")) {
+            consumer.committed(Set.of(partition), GatewayRig.PATIENCE);
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(10)), GatewayRig.PATIENCE);
+        }
+        publish(12);
+
+        assertThat(resumed("billing", 0)).isEqualTo(5);
+    }
+
+    @Test
     void aFirstCommitStandsAfterARecoveryThatHasLostNothing() throws IOException {
         assertThatAFirstCommitStands("earliest");
     }
