@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.PositionWarning;
@@ -48,6 +49,7 @@ public final class GroupPositions {
     private final GroupTable committed;
     private final GroupTable saved;
     private final Bookmarks bookmarks;
+    private final long readAtMillis;
     private final Map<String, Integer> firstPartitionCounts = new ConcurrentHashMap<>();
 
     /**
@@ -55,6 +57,24 @@ public final class GroupPositions {
      * @param saved from {@link PositionStore#ofReader}
      */
     public GroupPositions(String group, GroupTable committed, GroupTable saved) {
+        this(group, committed, saved, 0);
+    }
+
+    /** Unlike those of bare tables, these know their {@link #readAtMillis}. */
+    public GroupPositions(String group, StoredTable committed, StoredTable saved) {
+        this(
+                group,
+                committed.table(),
+                saved.table(),
+                Stream.of(committed, saved)
+                        .filter(stored -> stored.table().hasDoubts())
+                        .mapToLong(StoredTable::seenAtMillis)
+                        .max()
+                        .orElse(0));
+    }
+
+    GroupPositions(String group, GroupTable committed, GroupTable saved, long readAtMillis) {
+        this.readAtMillis = readAtMillis;
         this.group = group;
         this.committed = committed;
         this.saved = saved;
@@ -69,6 +89,11 @@ public final class GroupPositions {
 
     static GroupTable tableOfReader(GroupTable.Row row) {
         return new GroupTable(Map.of(READER, row));
+    }
+
+    /** A date that the members had reached, by which to judge the age of a loss. */
+    public long readAtMillis() {
+        return readAtMillis;
     }
 
     public Bookmarks bookmarks() {
@@ -320,7 +345,7 @@ public final class GroupPositions {
     }
 
     private static boolean isRecent(long foundMillis, long nowMillis) {
-        return foundMillis > nowMillis - Retention.DEFAULT.millis();
+        return foundMillis > 0 && foundMillis > nowMillis - Retention.DEFAULT.millis();
     }
 
     /** What is to be told to whoever goes on in these partitions. It asks the members only if other keys have had a hand in them. */

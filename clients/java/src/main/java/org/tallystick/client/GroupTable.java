@@ -228,6 +228,10 @@ public final class GroupTable {
         return rows.containsKey(group);
     }
 
+    boolean hasDoubts() {
+        return lostAtMillis > 0 || formerWriters.untilMillis > 0;
+    }
+
     long lostAtMillis() {
         return lostAtMillis;
     }

@@ -36,11 +36,13 @@ public final class PositionStore implements AutoCloseable {
     public static final class StoredTable {
         private final Version version;
         private final Found found;
+        private final long seenAtMillis;
 
         /** Only its own writes are built on, so that all the layers of a table are by one key. */
         private final TableLayers ownLayers;
 
-        private StoredTable(Version version, Found found, TableLayers ownLayers) {
+        private StoredTable(Version version, Found found, TableLayers ownLayers, long seenAtMillis) {
+            this.seenAtMillis = seenAtMillis;
             this.version = version;
             this.found = found;
             this.ownLayers = ownLayers;
@@ -58,6 +60,11 @@ public final class PositionStore implements AutoCloseable {
         /** The certified time of the write. */
         public long timeMillis() {
             return version.timeMillis();
+        }
+
+        /** When it was read or written. If the table has doubts, that is by the members' clocks. */
+        long seenAtMillis() {
+            return seenAtMillis;
         }
 
         /** Tells the stores that have written apart, or is 0 if none has. */
@@ -114,36 +121,65 @@ public final class PositionStore implements AutoCloseable {
         return register.peekAtWrites();
     }
 
+    /** A doubt about positions ends with time, so a machine with a wrong clock must neither date one nor judge its age. */
     private CompletableFuture<StoredTable> open(Version version, boolean looksForExpiry) {
+        long ownMillis = System.currentTimeMillis();
+        return open(version, looksForExpiry, ownMillis).thenCompose(stored -> {
+            if (!looksForExpiry || !stored.table().hasDoubts()) {
+                return CompletableFuture.completedFuture(stored);
+            }
+            return register.group()
+                    .thenCompose(group -> dateIn(group, client))
+                    .thenCompose(nowMillis -> Math.abs(nowMillis - ownMillis) <= CLOCKS_APART_MILLIS
+                            ? CompletableFuture.completedFuture(stored)
+                            : open(version, true, nowMillis));
+        });
+    }
+
+    /** By a quorum of that group of nodes. */
+    static CompletableFuture<Long> dateIn(int group, TallyClient client) {
+        return client.governance().clock(group).thenApply(clock -> {
+            if (clock.possiblyStale()) {
+                throw new ClientException(
+                        Failure.UNAVAILABLE,
+                        "Too few members answered to tell the date. Check their status, then try again.");
+            }
+            return clock.value().millis();
+        });
+    }
+
+    private CompletableFuture<StoredTable> open(Version version, boolean looksForExpiry, long nowMillis) {
         byte[] value = version.value();
         CompletableFuture<Found> found = value != null
                 ? client.knownTopic(register.topic())
                         .thenAccept(this::follow)
-                        .thenCompose(known -> decode(value, version))
-                : version.writes() > 0 ? CompletableFuture.completedFuture(lost()) : inherit(looksForExpiry);
-        return found.thenApply(contents -> new StoredTable(version, contents, TableLayers.NONE));
+                        .thenCompose(known -> decode(value, version, nowMillis))
+                : version.writes() > 0
+                        ? CompletableFuture.completedFuture(lost(nowMillis))
+                        : inherit(looksForExpiry, nowMillis);
+        return found.thenApply(contents -> new StoredTable(version, contents, TableLayers.NONE, nowMillis));
     }
 
-    private static Found lost() {
-        return new Found(GroupTable.EMPTY.withLossAt(System.currentTimeMillis()), 0, 0);
+    private static Found lost(long nowMillis) {
+        return new Found(GroupTable.EMPTY.withLossAt(nowMillis), 0, 0);
     }
 
-    private CompletableFuture<Found> inherit(boolean looksForExpiry) {
+    private CompletableFuture<Found> inherit(boolean looksForExpiry, long nowMillis) {
         return ofFirstLevel.get().thenCompose(table -> {
             var found = new Found(table.orElse(GroupTable.EMPTY), 0, 0);
             return table.isPresent() || !looksForExpiry
                     ? CompletableFuture.completedFuture(found)
-                    : client.register(name).peekAtWrites().thenApply(writes -> writes > 0 ? lost() : found);
+                    : client.register(name).peekAtWrites().thenApply(writes -> writes > 0 ? lost(nowMillis) : found);
         });
     }
 
     /** Nonsense that a stolen key has written counts as a loss once that key is revoked, or it would shut the app out for good. */
-    private CompletableFuture<Found> decode(byte[] value, Version version) {
+    private CompletableFuture<Found> decode(byte[] value, Version version, long nowMillis) {
         List<Long> keys = FormerKeys.of(version.writer(), client);
         return CompletableFuture.completedFuture(value)
-                .thenCompose(bytes -> TableLayers.read(bytes, version, this::earlierWrite, System.currentTimeMillis()))
+                .thenCompose(bytes -> TableLayers.read(bytes, version, this::earlierWrite, nowMillis))
                 .thenApply(found -> new Found(
-                        found.table().writtenUnder(keys, version.timeMillis(), System.currentTimeMillis()),
+                        found.table().writtenUnder(keys, version.timeMillis(), nowMillis),
                         found.process(),
                         found.baseMillis()))
                 .exceptionallyCompose(error -> causeOf(error) instanceof MalformedException
@@ -153,7 +189,7 @@ public final class PositionStore implements AutoCloseable {
                                     if (revoked.isEmpty()) {
                                         throw unreadable(causeOf(error));
                                     }
-                                    return lost();
+                                    return lost(nowMillis);
                                 })
                         : CompletableFuture.failedFuture(error));
     }
@@ -237,7 +273,8 @@ public final class PositionStore implements AutoCloseable {
                     TableLayers layers = next.writtenAs(version);
                     // By this process's own clock, so that it renews on time however wrong that is.
                     long baseMillis = layers.isOneLayer() ? startMillis : last.found.baseMillis();
-                    var written = new StoredTable(version, new Found(table, writer, baseMillis), layers);
+                    var written = new StoredTable(
+                            version, new Found(table, writer, baseMillis), layers, version.timeMillis());
                     long aheadMillis = table.countsHoldFromMillis() - version.timeMillis();
                     if (aheadMillis > 0 && aheadMillis <= CLOCKS_APART_MILLIS) {
                         // The count follows a thief's in a partition whose time is ahead. The app's next key would cut

@@ -68,9 +68,12 @@ final class RecoveredRegisters {
         }
         return client.governance()
                 .readProven(catalog -> catalog.recoveries().loggedAtMillis(recovery.group, recovery.number))
-                .thenApply(loggedAtMillis -> {
-                    if (loggedAtMillis.orElse(Long.MAX_VALUE)
-                            < System.currentTimeMillis() - Retention.DEFAULT.millis()) {
+                .thenCompose(loggedAtMillis -> loggedAtMillis.isEmpty()
+                        ? CompletableFuture.completedFuture(0L)
+                        : PositionStore.dateIn(recovery.group, client)
+                                .thenApply(nowMillis -> nowMillis - loggedAtMillis.get()))
+                .thenApply(ageMillis -> {
+                    if (ageMillis > Retention.DEFAULT.millis()) {
                         longPast.add(recovery);
                     }
                     return !longPast.contains(recovery);

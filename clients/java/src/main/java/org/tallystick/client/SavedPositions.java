@@ -92,11 +92,12 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     private CompletableFuture<GroupPositions> read() {
-        return commits.read().thenCombine(own.read(), (committed, saved) -> positionsIn(committed.table(), saved));
+        return commits.read()
+                .thenCombine(own.read(), (committed, saved) -> new GroupPositions(group, committed, saved));
     }
 
     private GroupPositions positionsIn(GroupTable committed, StoredTable saved) {
-        return new GroupPositions(group, committed, saved.table());
+        return new GroupPositions(group, committed, saved.table(), saved.timeMillis());
     }
 
     /**

@@ -47,7 +47,7 @@ final class StartFinder {
                 .filter(partition -> !positions.isAddedSince(topic, partition.partition()))
                 .toList();
         // The loss counts for as long as positions last, so that it is also met with in the reader's other topics.
-        if (positions.hasLostNativeSaves(System.currentTimeMillis())) {
+        if (positions.hasLostNativeSaves(positions.readAtMillis())) {
             requireNoSkip(new PositionWarning(Reason.EXPIRED, fresh), otherwise);
         }
         return notInTheLog(positions, partitions).thenCompose(unfounded -> {
@@ -147,7 +147,7 @@ final class StartFinder {
     }
 
     private static boolean maySkip(List<TopicPartition> doubted, GroupPositions positions, Start otherwise) {
-        boolean mayBeCleared = positions.hasRecentLoss(Reason.REVOKED_KEY, System.currentTimeMillis());
+        boolean mayBeCleared = positions.hasRecentLoss(Reason.REVOKED_KEY, positions.readAtMillis());
         return doubted.stream().anyMatch(partition -> {
             Bookmark bookmark = positions.in(partition);
             return bookmark == null

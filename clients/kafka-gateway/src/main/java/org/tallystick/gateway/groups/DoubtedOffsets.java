@@ -1,6 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -93,7 +93,8 @@ final class DoubtedOffsets {
         return findStarts(partitions, hasJustBegun)
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::watchForItsConsumer))
-                .thenCompose(_ -> Futures.forEach(partitions, asked -> setBackIfLost(asked, last -> onChecked(asked, last))))
+                .thenCompose(_ ->
+                        Futures.forEach(partitions, asked -> setBackIfLost(asked, last -> onChecked(asked, last))))
                 .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
                 .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of(), List.copyOf(premises)));
     }
@@ -232,7 +233,8 @@ final class DoubtedOffsets {
                 .of(partition)
                 .thenCompose(last -> recoveries
                         .keptUpTo(partition, stored.nextOffset(), recovery, last.number())
-                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last)).thenRun(() -> onJudged.accept(last))));
+                        .thenAccept(kept -> setBack(asked, stored.nextOffset(), kept, last))
+                        .thenRun(() -> onJudged.accept(last))));
     }
 
     /** Until its first commit, nothing else says of which log a consumer's offset is. */
@@ -263,7 +265,7 @@ final class DoubtedOffsets {
                     asked,
                     kept);
             starts.put(asked, new Bookmark(kept, null, LOST_NOTE));
-}
+        }
     }
 
     private void onChecked(TopicPartition asked, LastRecoveries.Last last) {
@@ -334,7 +336,7 @@ final class DoubtedOffsets {
 
     private CompletableFuture<List<Void>> heed(PositionWarning warning) {
         LOG.warn("The group {} of {}: {}", group, app.name(), warning);
-        boolean isRecent = positions.hasRecentLoss(warning.reason(), System.currentTimeMillis());
+        boolean isRecent = positions.hasRecentLoss(warning.reason(), positions.readAtMillis());
         return Futures.forEach(warning.partitions(), partition -> {
             Bookmark doubted = saved.byPartition().get(partition);
             if (doubted == null && !isRecent) {

@@ -94,7 +94,7 @@ final class OffsetStore {
                 .readKept()
                 .thenCombine(
                         PositionStore.ofReader(app.client(), group).read(),
-                        (committed, saved) -> new GroupPositions(group, committed, saved.table()));
+                        (committed, saved) -> new GroupPositions(group, committed, saved));
     }
 
     /**
@@ -205,18 +205,21 @@ final class OffsetStore {
                                 .of(ReceiptTopics.partitionBehind(commit.getKey()))
                                 .thenCompose(last -> {
                                     lastRecoveries.put(commit.getKey(), last.number());
-                                    return CompletableFuture.allOf(lookAtTheEnd(group, commit, caller, last, beyondTheEnd), isByAMember
- ? table.thenCompose(stored -> lookForALoss(group, commit, caller, stored, last, setBacks))
- : CompletableFuture.completedFuture(null));
+                                    return CompletableFuture.allOf(
+                                            lookAtTheEnd(group, commit, caller, last, beyondTheEnd),
+                                            isByAMember
+                                                    ? table.thenCompose(stored ->
+                                                            lookForALoss(group, commit, caller, stored, last, setBacks))
+                                                    : CompletableFuture.completedFuture(null));
                                 }))
                 .thenCompose(_ -> setBacks.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.runAsync(onLoss, thread));
         TableWriter.FactSource facts = (partition, stored, isSameOffset) -> {
             int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
-if (setBacks.isEmpty() && beyondTheEnd.contains(partition)) {
-return new CommitFacts(last - 1, stored.firstPartitionCount(), false);
-}
+            if (setBacks.isEmpty() && beyondTheEnd.contains(partition)) {
+                return new CommitFacts(last - 1, stored.firstPartitionCount(), false);
+            }
             Commit commit = setBacks.isEmpty() ? commits.get(partition) : null;
             int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
             // A higher one is of another cluster, whose offsets have been copied.
@@ -244,22 +247,31 @@ return new CommitFacts(last - 1, stored.firstPartitionCount(), false);
     }
 
     /** An app can keep a bare offset from before a loss, even across a rebalance. One that the log has not reached is of an earlier log. */
-    private CompletableFuture<Void> lookAtTheEnd(String group, Map.Entry<TopicPartition, Commit> commit, Caller caller, LastRecoveries.Last last, Set<TopicPartition> beyondTheEnd) {
+    private CompletableFuture<Void> lookAtTheEnd(
+            String group,
+            Map.Entry<TopicPartition, Commit> commit,
+            Caller caller,
+            LastRecoveries.Last last,
+            Set<TopicPartition> beyondTheEnd) {
         TopicPartition partition = commit.getKey();
         long connection = caller.connection().number();
-        if (last.number() == 0 || !last.isConfirmed() || commit.getValue().leaderEpoch() >= 0
+        if (last.number() == 0
+                || !last.isConfirmed()
+                || commit.getValue().leaderEpoch() >= 0
                 || withinTheLog.readsLogOf(group, partition, connection, last.number())) {
             return CompletableFuture.completedFuture(null);
         }
-        return app.client().spanOfOffsets(ReceiptTopics.partitionBehind(partition)).thenAccept(span -> {
-            if (commit.getValue().offset() <= span.end().nextOffset()) {
-                withinTheLog.onChecked(group, partition, connection, last.number());
-            } else if (span.possiblyStale()) {
-                throw KafkaErrors.timedOut();
-            } else {
-                beyondTheEnd.add(partition);
-            }
-        });
+        return app.client()
+                .spanOfOffsets(ReceiptTopics.partitionBehind(partition))
+                .thenAccept(span -> {
+                    if (commit.getValue().offset() <= span.end().nextOffset()) {
+                        withinTheLog.onChecked(group, partition, connection, last.number());
+                    } else if (span.possiblyStale()) {
+                        throw KafkaErrors.timedOut();
+                    } else {
+                        beyondTheEnd.add(partition);
+                    }
+                });
     }
 
     /** All that a refused commit stores. A group without an offset could not be sent back. */

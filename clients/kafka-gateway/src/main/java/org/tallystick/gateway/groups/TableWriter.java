@@ -93,10 +93,10 @@ final class TableWriter {
      * Like {@link #read}, but asks a quorum whether the register still has that write. A recovery may have lost it together with the
      * messages that it had passed, and a group that resumed from it would skip those that have taken their offsets.
      */
-    CompletableFuture<GroupTable> readKept() {
+    CompletableFuture<StoredTable> readKept() {
         StoredTable known = resultOf(held());
         if (known == null) {
-            return read();
+            return held();
         }
         return store.countWrites()
                 .thenComposeAsync(
@@ -104,14 +104,15 @@ final class TableWriter {
                             if (writes < known.writes() && known.equals(resultOf(held))) {
                                 held = null;
                             }
-                            return read();
+                            return held();
                         },
                         thread);
     }
 
     /** It takes no table over, as that would cost the app a publisher ID for each of them. */
     CompletableFuture<Set<String>> groups() {
-        return (held == null ? store.readPositions() : readKept()).thenApply(GroupTable::groups);
+        return (held == null ? store.readPositions() : readKept().thenApply(StoredTable::table))
+                .thenApply(GroupTable::groups);
     }
 
     /** For notes, which only the claim's holder writes. Like {@link #groups}, it takes no table over. */

@@ -16,7 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
+import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.node.local.LocalExchange;
 
 /** Three of four members are up, with true clocks. Only the command's own is wrong. */
@@ -64,6 +71,33 @@ class CommandsWithAWrongClockTest {
                 .succeeded();
 
         assertThat(offBy(Duration.ofDays(2), "lag")).contains("clerks");
+    }
+
+    @Test
+    void aDoubtAboutPositionsIsNotDatedBack() throws IOException {
+        AppId app = ClientProfile.read(folder.resolve("exchange/client.profile"))
+                .credential()
+                .app();
+        ClientProfile stolen = exchange.folder().issue(app.member(), app.name());
+        try (var thief = TallyClient.connect(stolen, ClientOptions.DEFAULT)) {
+            thief.savedPositions("audit")
+                    .save(Map.of(new TopicPartition("other", 0), new Bookmark(0, null, "")))
+                    .join();
+        }
+        try (var client = TallyClient.connect(folder.resolve("exchange/client.profile"), ClientOptions.DEFAULT)) {
+            client.createTopic("cleared", 1).join();
+            var revoke = new Revoke(
+                    exchange.roster().memberName(app.member()),
+                    app.name(),
+                    stolen.credential().app().keys().signing(),
+                    false);
+            client.governance()
+                    .propose(exchange.folder().authority(app.member()), "leaked", revoke)
+                    .join();
+        }
+        offBy(Duration.ofDays(-40), "subscribe orders --from-beginning --group audit --max 1");
+
+        tally("subscribe cleared --group audit --max 0").finish().failedSaying("Nothing was read");
     }
 
     @Test
