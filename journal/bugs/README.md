@@ -134,6 +134,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1005](bug-conn-1005.md) | CONN-1005: a native reader skips the backlog of a group that MirrorMaker has moved, and `tally lag` shows 0 |
 | [bug-ops-1008](bug-ops-1008.md) | OPS-1008: `tally lag` and its metric say 0 for a stuck Kafka group whose backlog is where it has yet to commit |
 | [bug-lib-1091](bug-lib-1091.md) | LIB-1091: a reader with a wrong clock ended a doubt about its positions |
+| [bug-conn-1111](bug-conn-1111.md) | CONN-1111: a group with `earliest` was given the end |
+| [bug-conn-1112](bug-conn-1112.md) | CONN-1112: a monitor's question deleted a running group's start |
+| [bug-conn-1113](bug-conn-1113.md) | CONN-1113: kafkajs's start was never noted |
+| [bug-ops-1111](bug-ops-1111.md) | OPS-1111: the lag leaves out a topic without a commit |
 | [bug-gw-902](bug-gw-902.md) | GW-902: a new group that assigns itself partitions reads old records of an added one |
 | [bug-gw-802](bug-gw-802.md) | GW-802: a monitor that only asked for offsets wrote to the registers in every round |
 | [bug-gw-805](bug-gw-805.md) | GW-805: a running Kafka group skips records when its gateway restarts |

@@ -12,6 +12,8 @@
 Such a subscriber still looks every few seconds, but writes only to change its share, or when a third of its lease has passed. A register for each seat would have taken sixteen publisher IDs for good.
 Subscribers of level 2 would drop such an entry early, so this holds from level 3.
 
+**What remains.** At that distance a turn takes 2.4 s, so sixteen that start together need about four minutes to divide a topic. The marked test allows 50 s. Its limit was raised at first, and put back after a second check. With 20 ms, one run had leases lapse for 2 s in all.
+
 **Tests.** That of HIST-204, and `DistantGroupTest`, in simulated time.
 
 **Cost.** A large group is slower to notice a join. If it is also far away, a dead subscriber's partitions wait for up to two minutes.

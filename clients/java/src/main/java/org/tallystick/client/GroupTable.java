@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.TopicPartition;
@@ -180,8 +181,11 @@ public final class GroupTable {
      */
     public GroupTable withNotes(Map<TableNote, ? extends Number> notes, long timeMillis, boolean displaces) {
         var next = new TreeMap<>(rows);
-        notes.forEach((note, number) -> next.putIfAbsent(
-                note.rowName(), new Row(timeMillis, new Bookmarks(Map.of(), number.longValue()), Map.of())));
+        notes.forEach((note, number) -> {
+            if (!covers(note, number.longValue())) {
+                next.put(note.rowName(), new Row(timeMillis, new Bookmarks(Map.of(), number.longValue()), Map.of()));
+            }
+        });
         for (TableNote.Kind kind : TableNote.Kind.values()) {
             List<String> ofKind = notesIn(next, kind.prefix);
             if (ofKind.size() > kind.most && !displaces) {
@@ -196,6 +200,18 @@ public final class GroupTable {
 
     public GroupTable withoutNotesOf(String group, TableNote.Kind... kinds) {
         return withoutRows(Stream.of(kinds).flatMap(kind -> notesIn(rows, kind.prefixOf(group)).stream()));
+    }
+
+    public GroupTable withRunsOnlyOf(Set<String> groups) {
+        Set<String> kept = groups.stream().map(TableNote.Kind.RUN::prefixOf).collect(Collectors.toSet());
+        return withoutRows(notesIn(rows, TableNote.Kind.RUN.prefix).stream()
+                .filter(name -> kept.stream().noneMatch(name::startsWith)));
+    }
+
+    /** Whether storing it would change nothing. A note keeps its number, but for a lower one of a run. */
+    public boolean covers(TableNote note, long number) {
+        long stored = numberOf(note);
+        return stored > 0 && (note.kind() != TableNote.Kind.RUN || stored <= number);
     }
 
     public GroupTable withoutNotes(Stream<TableNote> notes) {

@@ -15,7 +15,7 @@ final class LeaseLength {
     private static final int LOOKS_FOR_EACH_RIVAL = 12;
 
     /** Others may join before the next renewal. */
-    private static final int LEAST_RIVALS = 4;
+    private static final int LEAST_RIVALS = 2;
 
     private final TallyClient client;
     private CompletableFuture<Boolean> mayBeLonger;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,18 @@ class TableNoteTest {
         GroupTable full = crowdedTable();
 
         assertThat(full.withNotes(Map.of(firstStartOf(0), 2), 3, false)).isSameAs(full);
+    }
+
+    @Test
+    void aRunsStartOnlyFallsAndEndsWithItsGroup() {
+        var start = TableNote.ofRunFrom("billing", new TopicPartition("orders", 0));
+        GroupTable table = GroupTable.EMPTY
+                .withNotes(Map.of(start, 8), 1, true)
+                .withNotes(Map.of(start, 1), 2, true)
+                .withNotes(Map.of(start, 9), 3, true);
+
+        assertThat(table.withRunsOnlyOf(Set.of("billing")).numberOf(start)).isOne();
+        assertThat(table.withRunsOnlyOf(Set.of("audit")).numberOf(start)).isZero();
     }
 
     @Test

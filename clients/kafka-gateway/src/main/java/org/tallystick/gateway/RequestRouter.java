@@ -154,7 +154,8 @@ final class RequestRouter implements RequestHandler {
                         .answer(fetch, software)
                         .thenCompose(answer -> shared.produce.secretReaders().note(answer, clientId))
                         .thenCombine(
-                                firstReads.onFetch(client, connection.number(), fetch.data()), (answer, _) -> answer);
+                                firstReads.onFetch(client, connection.number(), software, fetch.data()),
+                                (answer, _) -> answer);
             case OffsetsForLeaderEpochRequest epochs -> LeaderEpochs.answer(app, waits, thread, epochs);
             case ListOffsetsRequest offsets ->
                 offsetsHandler

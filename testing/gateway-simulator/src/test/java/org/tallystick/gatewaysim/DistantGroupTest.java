@@ -14,6 +14,10 @@ import org.tallystick.simulator.world.World;
 class DistantGroupTest extends GatewayStory {
     private static final int SUBSCRIBERS = 16;
 
+    void shareAmongSixteenWithMembersFarApart() {
+        assertThat(lapsesWith(Duration.ofMillis(100), 50, 80)).isZero();
+    }
+
     @Test
     void sixteenSubscribersKeepTheirPartitionsWithMembersFarApart() {
         assertThat(lapsesWith(Duration.ofMillis(100), 600, 660)).isZero();

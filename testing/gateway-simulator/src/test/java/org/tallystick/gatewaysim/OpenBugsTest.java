@@ -5,6 +5,12 @@ import org.tallystick.knownbugs.KnownBug;
 
 /** A mark cannot stand in a story's own class, whose tests {@link InTheSimulator} takes over first. */
 class OpenBugsTest {
+    @KnownBug("LIB-202")
+    @Test
+    void sixteenSubscribersSoonHaveTheirPartitionsWithMembersFarApart() throws Exception {
+        InTheSimulator.run(DistantGroupTest.class, "shareAmongSixteenWithMembersFarApart");
+    }
+
     @KnownBug("GW-207")
     @Test
     void shortLivedProducersDoNotEachLeaveALastingWrite() throws Exception {

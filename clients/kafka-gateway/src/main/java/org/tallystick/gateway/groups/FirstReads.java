@@ -2,7 +2,6 @@ package org.tallystick.gateway.groups;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +18,7 @@ import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
 import org.tallystick.gateway.groups.StartWatch.Beginning;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Topic;
@@ -36,6 +36,9 @@ public final class FirstReads {
     /** A longer time between two ticks shows that the gateway was frozen. */
     private static final long LAPSE_MILLIS = 2000;
 
+    /** How long consumers that a lapse has cost their sessions take to join again. */
+    private static final long RETURN_MILLIS = 30_000;
+
     private final GatewayApp app;
     private final OffsetStore store;
     private final ScheduledExecutorService thread;
@@ -48,6 +51,7 @@ public final class FirstReads {
     private CompletableFuture<Void> lastTry = CompletableFuture.completedFuture(null);
     private long tickedAtMillis = GroupCoordinator.now();
     private long lapsedAtMillis = tickedAtMillis;
+    private boolean mayHaveAbandonedRuns = true;
 
     FirstReads(GatewayApp app, OffsetStore store, ScheduledExecutorService thread) {
         this.app = app;
@@ -96,7 +100,6 @@ public final class FirstReads {
                         .map(asked -> new TopicPartition(topic.name(), asked.partitionIndex())))
                 .collect(Collectors.toSet());
         var starts = new ArrayList<Beginning>();
-        var mistaken = new HashSet<String>();
         long nowMillis = GroupCoordinator.now();
         answer.topics()
                 .forEach(topic -> topic.partitions().forEach(found -> {
@@ -104,16 +107,15 @@ public final class FirstReads {
                     if (ends.contains(partition)) {
                         starts.addAll(watch.onEndLookedUp(client, connection, partition, found.offset(), nowMillis));
                     } else {
-                        mistaken.addAll(
-                                watch.onOtherLookedUp(client, connection, partition, found.offset(), nowMillis));
+                        watch.onOtherLookedUp(client, connection, partition, found.offset());
                     }
                 }));
-        mistaken.forEach(group -> thread.execute(() -> clearStartsOf(group)));
         return note(starts, Map.of()).thenApply(_ -> answer);
     }
 
     /** Completes once what this fetch shows is stored, or that has failed and is left to a later try. */
-    public CompletableFuture<Void> onFetch(ClientName client, long connection, FetchRequestData fetch) {
+    public CompletableFuture<Void> onFetch(
+            ClientName client, long connection, ClientSoftware software, FetchRequestData fetch) {
         var starts = new ArrayList<Beginning>();
         var firstStarts = new HashMap<TableNote, Integer>();
         if (watch.watches(client) || unstored.hasAnyOf(client)) {
@@ -121,7 +123,10 @@ public final class FirstReads {
                 firstStarts.putAll(unstored.take(client, topic.topic()));
                 for (var asked : topic.partitions()) {
                     var partition = new TopicPartition(topic.topic(), asked.partition());
-                    starts.addAll(watch.onFetch(client, connection, partition, asked.fetchOffset()));
+                    starts.addAll(
+                            software == ClientSoftware.UNNAMED
+                                    ? watch.onFetchOnAnyConnection(client, partition, asked.fetchOffset())
+                                    : watch.onFetch(client, connection, partition, asked.fetchOffset()));
                 }
             }
         }
@@ -151,7 +156,7 @@ public final class FirstReads {
         String name = start.partition().topic();
         TopicPartition behind = ReceiptTopics.partitionBehind(start.partition());
 
-        if (!start.isAtTheEnd()) {
+        if (!start.mayBeAtTheEnd()) {
             owed.put(TableNote.ofRunFromARecord(start.group(), name), 1L);
             owed.put(TableNote.ofStartsAtARecord(start.group(), name), 1L);
             return;
@@ -180,6 +185,8 @@ public final class FirstReads {
         watch.forget(group);
         if (heardAtMillis > lapsedAtMillis) {
             clearStartsOf(group);
+        } else {
+            mayHaveAbandonedRuns = true;
         }
     }
 
@@ -200,6 +207,16 @@ public final class FirstReads {
         long nowMillis = GroupCoordinator.now();
         if (isKnown || nowMillis - tickedAtMillis > LAPSE_MILLIS) {
             lapsedAtMillis = nowMillis;
+            mayHaveAbandonedRuns = true;
+        }
+    }
+
+    /** Call it now and then, while the claim is valid and no consumer of the last gateway is awaited. */
+    void endRunsExceptOf(Set<String> running) {
+        if (mayHaveAbandonedRuns && GroupCoordinator.now() - lapsedAtMillis > RETURN_MILLIS) {
+            mayHaveAbandonedRuns = false;
+            var _ = store.endRunsExceptOf(running)
+                    .whenCompleteAsync((_, error) -> mayHaveAbandonedRuns |= error != null, thread);
         }
     }
 

@@ -207,6 +207,9 @@ public final class GroupCoordinator {
             offsetStore.renewIfDue();
             copiedTopics.retryFailed();
             firstReads.tidy();
+            if (awaited.isEmpty()) {
+                firstReads.endRunsExceptOf(groups.keySet());
+            }
             if (!groups.isEmpty()) {
                 sharedGroups.answerIfAsked(this::readings);
             }

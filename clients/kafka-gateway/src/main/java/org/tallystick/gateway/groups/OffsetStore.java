@@ -170,6 +170,11 @@ final class OffsetStore {
         holdReadsUntil(tableOf(group).clearNotesOf(group, TableNote.Kind.RUN), group);
     }
 
+    /** @param running a view that follows the groups */
+    CompletableFuture<?> endRunsExceptOf(Set<String> running) {
+        return Futures.forEach(tables, table -> table.endRunsExceptOf(running));
+    }
+
     /** Completes once all that has been asked for of this group so far is stored, or has failed. */
     CompletableFuture<?> whenWritten(String group) {
         return committing.getOrDefault(group, CompletableFuture.completedFuture(null));

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
 
@@ -16,7 +15,8 @@ import org.tallystick.client.model.TopicPartition;
  * on another connection, which names no group, and fetches there. It has no thread or clock. Thread-safe.
  *
  * <p>To look up the end shows nothing, as a consumer that begins at the start may do that too. A fetch from it does. Groups whose consumers
- * have one {@link ClientName} are told in turn. If they cannot be, the end counts only once as many have fetched from it as were told.
+ * have one {@link ClientName} are told in turn. If they cannot be, nothing counts until as many have begun as were told.
+ * Any client of that name may be the group's, so the lowest offset counts at which one has begun.
  */
 final class StartWatch {
     /** How long a consumer may take to begin, before another group of its name is told. */
@@ -27,7 +27,7 @@ final class StartWatch {
 
     private static final int MAX_ENTRIES = 32_768;
 
-    record Beginning(String group, TopicPartition partition, long offset, boolean isAtTheEnd) {}
+    record Beginning(String group, TopicPartition partition, long offset, boolean mayBeAtTheEnd) {}
 
     private record Reader(String group, TopicPartition partition) {}
 
@@ -35,7 +35,7 @@ final class StartWatch {
     private static final class Lookups {
         long end = -1;
         long other = -1;
-        boolean hasBegunAtTheEnd;
+        boolean hasBegun;
     }
 
     /** The groups of one client name that have been told of no offset in one partition, and what has been looked up since. */
@@ -44,6 +44,9 @@ final class StartWatch {
         final Map<Long, Lookups> byConnection = new HashMap<>(2);
         long toldAtMillis;
         long activeAtMillis;
+        int beginners;
+        long lowest = Long.MAX_VALUE;
+        boolean hasAnyAtTheEnd;
         boolean isSettled;
 
         boolean isInItsTurn(long nowMillis) {
@@ -94,63 +97,58 @@ final class StartWatch {
     synchronized List<Beginning> onEndLookedUp(
             ClientName client, long connection, TopicPartition partition, long end, long nowMillis) {
         Round round = roundOf(client, partition);
-        if (round == null || round.isSettled) {
+        if (round == null) {
             return List.of();
         }
-        round.activeAtMillis = nowMillis;
-        Lookups its = round.byConnection.computeIfAbsent(connection, _ -> new Lookups());
-        if (!its.hasBegunAtTheEnd) {
-            its.end = end;
+        if (!round.isSettled) {
+            round.activeAtMillis = nowMillis;
         }
+        round.byConnection.computeIfAbsent(connection, _ -> new Lookups()).end = end;
         // Nothing lies before this end, so it takes no fetch to show that the group may go on there.
         return end == 0 ? onFetch(client, connection, partition, 0) : List.of();
     }
 
-    /** For the start, or a time. Returns the groups that another consumer of that name may just have been taken for. */
-    synchronized Set<String> onOtherLookedUp(
-            ClientName client, long connection, TopicPartition partition, long offset, long nowMillis) {
+    /** For the start, or a time. */
+    synchronized void onOtherLookedUp(ClientName client, long connection, TopicPartition partition, long offset) {
         Round round = roundOf(client, partition);
-        if (round == null || (round.isSettled && !round.isInItsTurn(nowMillis))) {
-            return Set.of();
+        if (round != null) {
+            round.byConnection.computeIfAbsent(connection, _ -> new Lookups()).other = offset;
         }
-        Lookups its = round.byConnection.computeIfAbsent(connection, _ -> new Lookups());
-        its.other = offset;
-        return round.isSettled && !its.hasBegunAtTheEnd ? Set.copyOf(round.generationsByGroup.keySet()) : Set.of();
+    }
+
+    /** For a client that may fetch on another connection than it looks up on, as kafkajs does. */
+    synchronized List<Beginning> onFetchOnAnyConnection(ClientName client, TopicPartition partition, long offset) {
+        Round round = roundOf(client, partition);
+        return round == null
+                ? List.of()
+                : round.byConnection.entrySet().stream()
+                        .filter(its -> !its.getValue().hasBegun
+                                && (its.getValue().end == offset || its.getValue().other == offset))
+                        .findFirst()
+                        .map(its -> onFetch(client, its.getKey(), partition, offset))
+                        .orElse(List.of());
     }
 
     synchronized List<Beginning> onFetch(ClientName client, long connection, TopicPartition partition, long offset) {
         Round round = roundOf(client, partition);
-        Lookups its = round == null || round.isSettled ? null : round.byConnection.get(connection);
-        if (round == null || its == null || its.hasBegunAtTheEnd || offset < 0) {
+        Lookups its = round == null ? null : round.byConnection.get(connection);
+        if (round == null || its == null || its.hasBegun || offset < 0) {
             return List.of();
         }
-        if (offset == its.end) {
-            its.hasBegunAtTheEnd = true;
-        } else if (offset == its.other) {
-            settle(round, partition);
-            List<String> groups = List.copyOf(round.generationsByGroup.keySet());
-            round.generationsByGroup.clear();
-            return groups.size() == 1 ? List.of(new Beginning(groups.getFirst(), partition, offset, false)) : List.of();
-        } else {
+        if (offset != its.end && offset != its.other) {
             // It was reading already, and has only measured its lag.
             round.byConnection.remove(connection);
+            return List.of();
         }
-        return startsIfAllHaveBegun(round, partition);
-    }
-
-    private List<Beginning> startsIfAllHaveBegun(Round round, TopicPartition partition) {
-        List<Long> ends = round.byConnection.values().stream()
-                .filter(each -> each.hasBegunAtTheEnd)
-                .map(each -> each.end)
-                .sorted()
-                .toList();
-        if (ends.size() < round.generationsByGroup.size()
-                || round.byConnection.values().stream().anyMatch(each -> each.other >= 0 && !each.hasBegunAtTheEnd)) {
+        its.hasBegun = true;
+        round.lowest = Math.min(round.lowest, offset);
+        round.hasAnyAtTheEnd |= offset == its.end;
+        if (++round.beginners < round.generationsByGroup.size()) {
             return List.of();
         }
         settle(round, partition);
         return round.generationsByGroup.keySet().stream()
-                .map(group -> new Beginning(group, partition, ends.getFirst(), true))
+                .map(group -> new Beginning(group, partition, round.lowest, round.hasAnyAtTheEnd))
                 .toList();
     }
 

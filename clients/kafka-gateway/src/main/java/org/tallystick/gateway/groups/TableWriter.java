@@ -189,10 +189,12 @@ final class TableWriter {
                 new Change(savedNatively, (table, timeMillis) -> afterOrFail(commit, table, timeMillis), commit.done));
     }
 
-    /** Completes once they are certified. One that the table has keeps its number, and costs no write. */
+    /** Completes once they are certified. One that the table {@link GroupTable#covers covers} costs no write. */
     CompletableFuture<Void> store(Map<TableNote, ? extends Number> notes, boolean displaces) {
         return read().thenComposeAsync(
-                        known -> notes.keySet().stream().allMatch(note -> known.numberOf(note) > 0)
+                        known -> notes.entrySet().stream()
+                                        .allMatch(note -> known.covers(
+                                                note.getKey(), note.getValue().longValue()))
                                 ? CompletableFuture.completedFuture(null)
                                 : edit((table, timeMillis) -> table.withNotes(notes, timeMillis, displaces)),
                         thread);
@@ -203,6 +205,14 @@ final class TableWriter {
         return known != null && known.table().withoutNotesOf(group, kinds).equals(known.table())
                 ? CompletableFuture.completedFuture(null)
                 : edit((table, _) -> table.withoutNotesOf(group, kinds));
+    }
+
+    CompletableFuture<Void> endRunsExceptOf(Set<String> running) {
+        return peek().thenComposeAsync(
+                        known -> known.withRunsOnlyOf(running).equals(known)
+                                ? CompletableFuture.completedFuture(null)
+                                : edit((table, _) -> table.withRunsOnlyOf(running)),
+                        thread);
     }
 
     private CompletableFuture<Void> edit(BiFunction<GroupTable, Long, GroupTable> edit) {

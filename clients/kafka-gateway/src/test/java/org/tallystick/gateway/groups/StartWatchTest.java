@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.groups.StartWatch.Beginning;
+import org.tallystick.knownbugs.KnownBug;
 
 class StartWatchTest {
     private static final ClientName CLIENT = new ClientName("desk", "rdkafka");
@@ -26,7 +27,7 @@ class StartWatchTest {
     void aConsumerThatLooksUpTheEndAndReadsFromTheStartHasNotBegunAtTheEnd() {
         tell("billing");
         watch.onEndLookedUp(CLIENT, 1, ORDERS, 7, 0);
-        watch.onOtherLookedUp(CLIENT, 1, ORDERS, 0, 0);
+        watch.onOtherLookedUp(CLIENT, 1, ORDERS, 0);
 
         assertThat(watch.onFetch(CLIENT, 1, ORDERS, 0)).containsExactly(new Beginning("billing", ORDERS, 0, false));
         tell("billing");
@@ -56,9 +57,37 @@ class StartWatchTest {
         tell("billing");
         beginAtTheEnd(1, 7);
 
-        assertThat(watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0, 1)).containsExactly("billing");
-        tell("audit");
-        watch.onOtherLookedUp(CLIENT, 3, ORDERS, 0, 1);
-        assertThat(beginAtTheEnd(4, 7)).isEmpty();
+        watch.onTime(20_000);
+        watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);
+
+        assertThat(watch.onFetch(CLIENT, 2, ORDERS, 0)).containsExactly(new Beginning("billing", ORDERS, 0, true));
+    }
+
+    @Test
+    void aClientMayFetchOnAnotherConnection() {
+        tell("billing");
+        watch.onEndLookedUp(CLIENT, 1, ORDERS, 7, 0);
+
+        assertThat(watch.onFetchOnAnyConnection(CLIENT, ORDERS, 3)).isEmpty();
+        assertThat(watch.onFetchOnAnyConnection(CLIENT, ORDERS, 7))
+                .containsExactly(new Beginning("billing", ORDERS, 7, true));
+    }
+
+    @Test
+    @KnownBug("GW-805")
+    void aGroupIsNotedThoughAnotherOfItsClientNameNeverFetches() {
+        tell("paused");
+        tell("billing");
+
+        assertThat(beginAtTheEnd(1, 7)).map(Beginning::group).containsExactly("billing");
+    }
+
+    @Test
+    void aMonitorThatLooksUpBothEndsChangesNothing() {
+        tell("billing");
+        watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);
+        watch.onEndLookedUp(CLIENT, 2, ORDERS, 7, 0);
+
+        assertThat(beginAtTheEnd(1, 7)).containsExactly(new Beginning("billing", ORDERS, 7, true));
     }
 }

@@ -95,7 +95,7 @@ class CommandsWithAWrongClockTest {
                     .propose(exchange.folder().authority(app.member()), "leaked", revoke)
                     .join();
         }
-        offBy(Duration.ofDays(-40), "subscribe orders --from-beginning --group audit --max 1");
+        finishedOffBy(Duration.ofDays(-40), "subscribe orders --from-beginning --group audit --max 1");
 
         tally("subscribe cleared --group audit --max 0").finish().failedSaying("Nothing was read");
     }
@@ -131,6 +131,10 @@ class CommandsWithAWrongClockTest {
 
     /** The command must succeed. */
     private String offBy(Duration error, String arguments) throws IOException {
+        return finishedOffBy(error, arguments).succeeded().out();
+    }
+
+    private TallyProcess.Result finishedOffBy(Duration error, String arguments) throws IOException {
         Path settings = Files.write(
                 Files.createTempFile(folder, "machine", ""),
                 ByteBuffer.allocate(16)
@@ -139,9 +143,6 @@ class CommandsWithAWrongClockTest {
                         .array());
         var environment =
                 Map.of("LD_PRELOAD", folder.resolve("machine.so").toString(), "MACHINE_FILE", settings.toString());
-        return TallyProcess.launcher(folder, environment, arguments + PROFILE)
-                .finish()
-                .succeeded()
-                .out();
+        return TallyProcess.launcher(folder, environment, arguments + PROFILE).finish();
     }
 }

@@ -2,7 +2,6 @@ package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -177,12 +177,11 @@ class OffsetsAcrossGroupsTest {
         publish(5);
         commit("billing", 10);
         List<LocalNode> down = nodesOfGroup(1);
-        try (var member = new RawKafkaClient(rig.port);
-                var assigning = new RawKafkaClient(rig.port)) {
+        try (var member = new RawKafkaClient(rig.port)) {
             down.forEach(LocalNode::kill);
             GatewayRig.until(
                     "the last word of a quorum was too old to go by",
-                    () -> offsetFor(assigning) == Errors.NOT_COORDINATOR);
+                    () -> offsetForANonMember() == Errors.NOT_COORDINATOR);
             HeartbeatRequestData beat = join(member, "billing");
             assertThat(offsetFor(member))
                     .as("a member, whose other partitions must not wait")
@@ -193,8 +192,8 @@ class OffsetsAcrossGroupsTest {
             GatewayRig.until(
                     "the member was told to ask again",
                     () -> ask(member, beat).errorCounts().containsKey(Errors.ILLEGAL_GENERATION));
-            GatewayRig.until("the other had an answer", () -> offsetFor(assigning) instanceof Integer);
-            assertThat(List.of(offsetFor(member), offsetFor(assigning))).containsOnly(5);
+            GatewayRig.until("the other had an answer", () -> offsetForANonMember() instanceof Integer);
+            assertThat(List.of(offsetFor(member), offsetForANonMember())).containsOnly(5);
         }
     }
 
@@ -210,6 +209,14 @@ class OffsetsAcrossGroupsTest {
                 .setGroupId(group)
                 .setMemberId(joined.memberId())
                 .setGenerationId(joined.generationId());
+    }
+
+    private Object offsetForANonMember() {
+        try (var client = new RawKafkaClient(rig.port)) {
+            return offsetFor(client);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The offset, or the error. */
@@ -355,11 +362,14 @@ class OffsetsAcrossGroupsTest {
         try (var consumer = rig.consumer("group.id=running", "enable.auto.commit=false")) {
             consumer.subscribe(List.of(TOPIC));
             GatewayRig.poll(consumer, 5);
+            commit("witness", 8);
             BackupsOfGroupOne.restoreAndRecover(rig);
             publish(12);
 
-            var _ = catchThrowable(() -> consumer.commitSync(
-                    Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)), GatewayRig.PATIENCE));
+            GatewayRig.until("the gateway knew of the loss", () -> resumed("witness", 0) == 5);
+            assertThatThrownBy(() -> consumer.commitSync(
+                            Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)), GatewayRig.PATIENCE))
+                    .isInstanceOf(CommitFailedException.class);
         }
 
         GatewayRig.until("the group stood where the loss begins", () -> resumed("running", 0) == 5);

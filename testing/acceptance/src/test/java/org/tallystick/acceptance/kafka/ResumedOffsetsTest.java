@@ -54,6 +54,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AppSet;
@@ -515,6 +516,19 @@ class ResumedOffsetsTest {
         }
 
         assertThat(client.lags(Duration.ofHours(1))).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("OPS-1111")
+    void andTheTopicsWithoutOne() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        publish(1);
+        try (var _ = gatewayOf(profile);
+                var reader = new UncommittedReader("earliest")) {
+            GatewayRig.until("it had read", reader::poll);
+
+            assertThat(client.lags(Duration.ofHours(1))).hasSize(1);
+        }
     }
 
     /** A member that never commits, of the group that is named after its {@code auto.offset.reset}. */

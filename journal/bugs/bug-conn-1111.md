@@ -1,0 +1,13 @@
+# CONN-1111: a group with `earliest` was given the end
+
+**Who found it.** A model that tested the fix of [GW-805](bug-gw-805.md) and had not written it.
+
+**How it showed.** A slow consumer was taken for `kcat -o end`, which had the same client ID, and skipped its backlog at the next rebalance. And a group that had stopped while its gateway was down kept its start, so a later consumer with `earliest` got nothing. No release had this.
+
+**Cause.** A wrong note was withdrawn only within 2 s, and nothing ended the run of consumers that never came back.
+
+**Fix.** For 30 s, the lowest offset counts at which any client of that name begins. A gateway that has been well for 30 s, and awaits no consumer, ends the runs of all groups without members.
+
+**Tests.** `StartWatchTest#aStrangerThatBeginsAtTheEndIsNotTakenForAGroupThatBeginsAtTheStart`, and `TableNoteTest#aRunsStartOnlyFallsAndEndsWithItsGroup`.
+
+**Cost.** A group with `latest` can be given old records at a rebalance, if a client of its name began at the start within those 30 s.
