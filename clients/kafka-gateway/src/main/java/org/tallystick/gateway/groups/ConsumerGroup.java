@@ -75,7 +75,9 @@ final class ConsumerGroup {
         this(awaited, _ -> {});
     }
 
-    /** @param onRunEnded is called when the last of the consumers that have had partitions goes, with when that was last heard */
+    /** @param onRunEnded is called when the last of the consumers that have had partitions goes, with when that was last heard.
+     *     For one that was dismissed, it is the earliest time
+     */
     ConsumerGroup(AwaitedConsumers awaited, LongConsumer onRunEnded) {
         this.awaited = awaited;
         this.onRunEnded = onRunEnded;
@@ -291,7 +293,7 @@ final class ConsumerGroup {
 
     private void onGone(GroupConsumer consumer) {
         if (consumer.hasRun) {
-            endRunIfNoneIsLeft(consumer.heardAtMillis);
+            endRunIfNoneIsLeft(consumer.isDismissed ? Long.MIN_VALUE : consumer.heardAtMillis);
         }
     }
 
@@ -331,6 +333,7 @@ final class ConsumerGroup {
         List<JoinGroupResponseMember> all = membersForTheLeader();
         for (GroupConsumer consumer : consumers.values()) {
             consumer.assignment = new byte[0];
+            consumer.isDismissed = false;
             consumer.hasRun = true;
             consumer.answerJoin(
                     new JoinGroupResponseData()
@@ -427,6 +430,7 @@ final class ConsumerGroup {
     /** Its consumers lose their partitions, whatever their assignor, and so ask for their offsets again. */
     void endGeneration(long nowMillis) {
         recoveries.clear();
+        consumers.values().forEach(consumer -> consumer.isDismissed = true);
         generation++;
         rebalance(nowMillis);
     }

@@ -31,6 +31,9 @@ final class GroupConsumer {
     /** Whether it has been in a generation, here or at an earlier gateway. */
     boolean hasRun;
 
+    /** Whether the gateway has ended its generation. Some clients then drop their ID, and join like new ones. */
+    boolean isDismissed;
+
     /** The answers that it waits for. While it does, it sends no heartbeats. */
     @Nullable
     CompletableFuture<JoinGroupResponseData> joining;

@@ -125,12 +125,12 @@ final class OffsetStore {
             return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, hasJustBegun));
         }
         Set<String> contested = partitions.stream()
-                .filter(_ -> caller.hasJoined() && positions.nativeSaves() > 0)
+                .filter(_ -> positions.nativeSaves() > 0)
                 .map(TopicPartition::topic)
                 .filter(Names::isValid)
                 .collect(Collectors.toSet());
         return doubted.resolve(partitions, hasJustBegun)
-                .thenCombine(sharedGroups.requireNone(group, contested), (resumed, _) -> resumed)
+                .thenCombine(sharedGroups.requireNone(group, contested, caller), (resumed, _) -> resumed)
                 .thenComposeAsync(
                         resumed -> tableOf(group)
                                 .store(doubted.firstStarts(), caller.hasJoined())

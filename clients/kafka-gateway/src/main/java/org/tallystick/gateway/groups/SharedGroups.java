@@ -1,6 +1,7 @@
 package org.tallystick.gateway.groups;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,10 +27,16 @@ final class SharedGroups {
 
     private record Seen(Beat beat, long sinceMillis) {}
 
+    private record Waiter(String group, ClientName client) {}
+
     private final GatewayApp app;
     private final Executor thread;
     private final RollCall rollCall;
     private final Map<Reading, Seen> seen = new HashMap<>();
+
+    /** One can lose its session while it waits, and go on asking. */
+    private final Set<Waiter> waiters = new HashSet<>();
+
     private CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
     private long lookedAtMillis = GroupCoordinator.now();
 
@@ -40,17 +47,18 @@ final class SharedGroups {
     }
 
     /** Fails with an error that consumers retry. If the nodes that hold the leases do not answer, no subscriber can renew one either. */
-    CompletableFuture<?> requireNone(String group, Set<String> topics) {
-        return Futures.forEach(topics, topic -> {
+    CompletableFuture<?> requireNone(String group, Set<String> topics, GroupCoordinator.Caller caller) {
+        var waiter = new Waiter(group, new ClientName(caller.host(), caller.clientId()));
+        return Futures.forEach(caller.hasJoined() || waiters.contains(waiter) ? topics : Set.<String>of(), topic -> {
             var reading = new Reading(group, topic);
             return rollCall.beatOf(reading)
                     .completeOnTimeout(Optional.empty(), LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                     .exceptionally(_ -> Optional.empty())
-                    .thenAcceptAsync(beat -> beat.ifPresent(last -> requireSilent(reading, last)), thread);
+                    .thenAcceptAsync(beat -> beat.ifPresent(last -> requireSilent(reading, last, waiter)), thread);
         });
     }
 
-    private void requireSilent(Reading reading, Beat beat) {
+    private void requireSilent(Reading reading, Beat beat, Waiter waiter) {
         long nowMillis = GroupCoordinator.now();
         Seen last = seen.get(reading);
         if (last == null) {
@@ -65,6 +73,7 @@ final class SharedGroups {
             seen.put(reading, last);
         }
         if (nowMillis - last.sinceMillis <= beat.lasts().toMillis()) {
+            waiters.add(waiter);
             throw new CoordinatorNotAvailableException("Subscribers share the topic under that name.");
         }
     }
@@ -75,6 +84,8 @@ final class SharedGroups {
         if (answering.isDone() && nowMillis - lookedAtMillis >= RollCall.INTERVAL.toMillis()) {
             lookedAtMillis = nowMillis;
             seen.values().removeIf(last -> nowMillis - last.sinceMillis > FORGET_MILLIS);
+            waiters.removeIf(waiter ->
+                    seen.keySet().stream().noneMatch(reading -> reading.group().equals(waiter.group)));
             answering = Futures.attempt(
                     () -> rollCall.answerIfAsked(() -> CompletableFuture.supplyAsync(readings, thread)));
         }

@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.NodeInThisJvm;
@@ -97,7 +99,14 @@ class CommandsWithAWrongClockTest {
         }
         finishedOffBy(Duration.ofDays(-40), "subscribe orders --from-beginning --group audit --max 1");
 
-        tally("subscribe cleared --group audit --max 0").finish().failedSaying("Nothing was read");
+        try (var client = TallyClient.connect(folder.resolve("exchange/client.profile"), ClientOptions.DEFAULT)) {
+            assertThatThrownBy(client.savedPositions("audit")
+                            .resume(
+                                    client.newSubscriber(),
+                                    client.topic("cleared").join(),
+                                    Start.end())::join)
+                    .hasMessageContaining("Nothing was read");
+        }
     }
 
     @Test
