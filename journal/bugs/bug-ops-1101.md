@@ -6,6 +6,6 @@
 
 **Cause.** The column and the verdict had a rule each.
 
-**Fix.** Both go by `GroupHealth.countsOn`, and so does `--summary`. A stray clock is named.
+**Fix.** Both go by `GroupHealth.countsOn`, and so does `--summary`. A stray clock is named if most members agree. A first version blamed the two true clocks of four when the other two were wrong.
 
 **Test.** `ManyNodesTest#aNodeWithAWrongClockOrAFullDiskIsNotShownAsVoting`.

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -119,6 +120,20 @@ class ManyNodesTest {
                 ROSTER, nodes((group, member) -> group == 3 && member == 2 ? Map.of(counter, 120_000L) : rate(0)));
 
         assertThat(summaryOf(exchange)).anyMatch(line -> line.matches("member-2 +3 .* NO .*"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 0"})
+    void aClockIsBlamedOnlyIfMostMembersAgree(int wrong, int blamed) {
+        var exchange = new ExchangeStatus(
+                ROSTER,
+                nodes((group, member) -> group > 0
+                        ? rate(0)
+                        : member == 6 ? Map.of() : Map.of("clock.millis", member < wrong ? 120_000L : 0L)));
+
+        assertThat(summaryOf(exchange))
+                .filteredOn(line -> line.contains("its clock"))
+                .hasSize(blamed);
     }
 
     private static List<String> summaryOf(ExchangeStatus exchange) {

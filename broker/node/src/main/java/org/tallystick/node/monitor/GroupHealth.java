@@ -158,8 +158,9 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         return voters().contains(node);
     }
 
+    /** Unless most members agree, nothing shows whose is wrong. */
     public boolean hasAStrayClock(NodeStatus node) {
-        return able().contains(node) && !countsOn(node);
+        return able().contains(node) && !countsOn(node) && 2 * voters().size() > group.size();
     }
 
     /** By its own word. */
