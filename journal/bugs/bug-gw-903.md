@@ -18,3 +18,7 @@ The output does not say which of the two it was. The first guess, that no gatewa
 One case of `TopicsAsToldTest` demanded the end of the connection after the first refusal, which is this bug. It now demands that after the second.
 
 **What it leaves.** A gateway that dies while it holds that question still stops the consumer. The cause is that of [GW-402](bug-gw-402.md), kafkajs's single broker, and the known issues list it there.
+
+**Runs.** With the fix, that case passed in all of 11 runs. In one of them kafkajs's log shows the sequence that used to stop it, and it went on.
+All clients had gone on after 50 to 61 s, except in one run of the full checks, where it took 268 s. That ended about five minutes after the clients' start, when they renew their metadata anyway.
+Which client waited, and why, is not known.
