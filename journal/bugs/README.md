@@ -741,3 +741,4 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-15](bug-kb-15.md) | KB-15: a freeze or a return of two members held messages for up to 16.5 s |
 | [bug-kb-16](bug-kb-16.md) | KB-16: after a power cut, a backlog never cleared on two cores |
 | [bug-gw-1101](bug-gw-1101.md) | GW-1101: an aiokafka producer never found the standby |
+| [bug-gw-1203](bug-gw-1203.md) | GW-1203: half of aiokafka's clients could not start while the standby was down |

@@ -1,4 +1,4 @@
-# GW-1101: an aiokafka producer never found the standby
+# GW-1101: an aiokafka producer never found the standby (partly open)
 
 **Found by** the full checks. `LibrariesThroughFaultsTest#whenGatewaysAreKilled` failed once, on 03a18b1db.
 
@@ -7,8 +7,11 @@
 **Cause.** That producer asks for all topics as it starts, and later turns only to the brokers of that answer. The gateway took a request that names no topic for an admin client's, and left out gateways that seemed to be down.
 The standby had only just started, so the holder's probes had probably not yet seen it.
 
-**Fix.** All gateways are also listed in the two oldest versions of the request, in which aiokafka asks.
+**Fix.** aiokafka asks first in version 0, and later in version 1. The first answer now waits for a new probe of each gateway that it would leave out, and the later ones list all gateways.
+The first try listed all in both, which caused [GW-1203](bug-gw-1203.md).
+
+**Still open, and marked.** A producer that starts while the standby is really down learns of it only at its next request, after five minutes. A first answer without topics would make it ask at once, but that answer would be false.
 
 **Test.** `TopicsAsToldTest#aiokafkaIsToldOfItToo` failed without the fix. The test that found the bug is unchanged.
 
-**Cost.** An admin client that asks in those versions is told of a gateway that is down, so its list of all groups can fail until that is back. That was not tried.
+**Cost.** An admin client that asks in version 1 is told of a gateway that is down, so its list of all groups can fail until that is back. That was not tried.

@@ -268,14 +268,18 @@ final class RequestRouter implements RequestHandler {
     }
 
     private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software, AbstractRequest request) {
-        return shared.claim
-                .locate()
-                .thenApply(holder -> ClusterMetadata.shownTo(
-                        software,
-                        request,
-                        holder,
-                        Stream.concat(Stream.of(peers.own()), peersFor(request).stream())
-                                .toList()));
+        // P8: aiokafka's first request has version 0. It cannot start if that lists a gateway that is down, and may
+        // keep the list.
+        boolean isAiokafkasFirst = request instanceof MetadataRequest && request.version() == 0;
+        CompletableFuture<Address> located = isAiokafkasFirst
+                ? peers.whenTheUnlistedAreProbed().thenCompose(_ -> shared.claim.locate())
+                : shared.claim.locate();
+        return located.thenApply(holder -> ClusterMetadata.shownTo(
+                software,
+                request,
+                holder,
+                Stream.concat(Stream.of(peers.own()), peersFor(request).stream())
+                        .toList()));
     }
 
     /**
@@ -284,7 +288,7 @@ final class RequestRouter implements RequestHandler {
      */
     private List<Address> peersFor(AbstractRequest request) {
         boolean keepsTheList = request instanceof MetadataRequest metadata
-                && (metadata.version() <= METADATA_VERSION_OF_AIOKAFKA
+                && (metadata.version() == METADATA_VERSION_OF_AIOKAFKA
                         || (!metadata.isAllTopics() && !metadata.data().topics().isEmpty()));
         return keepsTheList ? peers.others() : peers.listed();
     }

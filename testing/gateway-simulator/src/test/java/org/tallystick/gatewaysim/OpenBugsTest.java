@@ -17,6 +17,12 @@ class OpenBugsTest {
         InTheSimulator.run(ManyProducersTest.class, "letShortLivedProducersComeAndGo");
     }
 
+    @KnownBug("GW-1101")
+    @Test
+    void anAiokafkaProducerThatStartsWhileTheStandbyIsDownLearnsOfIt() throws Exception {
+        InTheSimulator.run(TopicsAsToldTest.class, "startAiokafkaWhileTheStandbyIsDown");
+    }
+
     @KnownBug("KC-2")
     @Test
     void aRetryThatComesTwoDaysAfterItsFirstTryWasTrimmedIsNotLoggedAgain() throws Exception {

@@ -224,6 +224,33 @@ class TopicsAsToldTest extends GatewayStory {
                 .contains(standby.toString());
     }
 
+    /** It then checks the version of one of them, and does not start if that fails. */
+    @Test
+    void butItsFirstAnswerHasJustThoseThatRunAtThatMoment() {
+        SimulatedGateway holder = startGateway(0);
+        assertThat(brokersIn(askAsAiokafkaDoesFirst(holder))).containsExactly(holder.toString());
+
+        simulation.startGateway(simulation.addresses.get(1));
+
+        assertThat(brokersIn(askAsAiokafkaDoesFirst(holder))).hasSize(2);
+    }
+
+    /** Its producer asks again only for a topic that the first answer lacks. */
+    void startAiokafkaWhileTheStandbyIsDown() {
+        SimulatedGateway holder = startGateway(0);
+        createTopic(holder, 1, Duration.ofDays(1));
+
+        MetadataResponseData first = await(askAsAiokafkaDoesFirst(holder));
+
+        assertThat(first.brokers().size() > 1 || first.topics().find(TOPIC) == null)
+                .as("it learns of the standby")
+                .isTrue();
+    }
+
+    private static CompletableFuture<ApiMessage> askAsAiokafkaDoesFirst(SimulatedGateway gateway) {
+        return new KafkaLink(gateway, ClientSoftware.UNNAMED).ask(new MetadataRequestData(), 0, 60 * World.SECOND);
+    }
+
     private List<String> brokersIn(CompletableFuture<ApiMessage> answer) {
         return this.<MetadataResponseData>await(answer).brokers().stream()
                 .map(MetadataResponseBroker::host)

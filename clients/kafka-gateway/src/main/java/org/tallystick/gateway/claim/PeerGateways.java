@@ -157,6 +157,13 @@ public final class PeerGateways {
                 sights::whenProbedAgain);
     }
 
+    /** Completes once {@link #listed} has every peer that ran at this call. */
+    public CompletableFuture<?> whenTheUnlistedAreProbed() {
+        List<Address> listed = listed();
+        return Futures.forEach(
+                others.stream().filter(peer -> !listed.contains(peer)).toList(), sights::whenProbedAgain);
+    }
+
     public void onProbed(Address peer, State found) {
         sights.onProbeEnded(peer);
         if (found.isWell()) {
