@@ -510,6 +510,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-24](bug-kc-24.md) | KC-24: Streams' own topics fill their member's share. It is open |
 | [bug-conn-1006](bug-conn-1006.md) | CONN-1006: after a loss, a Java consumer was told of a corrupt message and did not go back |
 | [bug-gw-1201](bug-gw-1201.md) | GW-1201: after a stall, a Java producer with few retries failed its sends for 20 s |
+| [bug-gw-404](bug-gw-404.md) | GW-404: a consumer of receipts that was a moment ahead was told to start over |
 | [bug-gw-403](bug-gw-403.md) | GW-403: a standby sent a client back to a frozen holder |
 
 ## Commands, governance and recovery

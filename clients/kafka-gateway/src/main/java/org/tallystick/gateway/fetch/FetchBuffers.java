@@ -51,7 +51,7 @@ final class FetchBuffers {
     private static final long UNFETCHED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
-    private static final long SECOND_LOOK_MILLIS = 1000;
+    static final long SECOND_LOOK_MILLIS = 1000;
 
     /** A connection with many partitions asks for at most 200 outdated spans a second. */
     private static final long NANOS_PER_RENEWAL = TimeUnit.MILLISECONDS.toNanos(5);

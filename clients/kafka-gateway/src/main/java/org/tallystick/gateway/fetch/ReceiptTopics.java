@@ -1,5 +1,7 @@
 package org.tallystick.gateway.fetch;
 
+import org.tallystick.client.model.LogSpan;
+import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -67,11 +69,20 @@ public final class ReceiptTopics {
                 isPossiblyStale);
     }
 
+    private static CompletableFuture<LogSpan> spanFor(GatewayApp app, TopicPartition partition, long offset) {
+        CompletableFuture<LogSpan> first = app.client().spanOfOffsets(partition);
+        return first.thenCompose(span -> offset <= span.end().nextOffset()
+                ? first
+                : first.thenComposeAsync(
+                        _ -> app.client().spanOfOffsets(partition),
+                        CompletableFuture.delayedExecutor(FetchBuffers.SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS)));
+    }
+
     /** It gives the first receipt whatever its size, and never fails. */
     static CompletableFuture<PartitionData> fetch(
             GatewayApp app, TopicPartition twin, long offset, int maxBytes, Executor thread) {
         return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
-                .thenCompose(partition -> app.client().spanOfOffsets(partition).thenCompose(span -> {
+                .thenCompose(partition -> spanFor(app, partition, offset).thenCompose(span -> {
                     if (offset == span.end().nextOffset()) {
                         return CompletableFuture.completedFuture(
                                 FetchHandler.served(twin.partition(), span, 0, MemoryRecords.EMPTY));
