@@ -22,3 +22,5 @@
 The order is the connection's, so a timeout or a broken connection ends it, [as with one group](bug-rev-9.md). A batch that equals a refused one in every byte and timestamp, and crosses that refusal on the wire, is taken for its retry. Both are logged, the second behind the others.
 
 **Tests.** `OneGroupDownTest#aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown` fails without the fix, and `RetryOrderTest` has the rules. While it was marked, that test also demanded that nothing be retried, which contradicts the other test of its class. It now demands instead that the healthy partition be served throughout, also under load.
+
+**What is left.** No request says that a batch was given up. So a slow request or a long pause between tries looks the same as that, and `RetryOrderTest` has a marked test. To wait longer was tried, and was [GW-1201](bug-gw-1201.md). Never to refuse was tried too, and stopped the healthy groups.

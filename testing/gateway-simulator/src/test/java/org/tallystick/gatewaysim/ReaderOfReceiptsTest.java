@@ -29,13 +29,18 @@ class ReaderOfReceiptsTest extends GatewayStory {
         produce(gateway, plainBatch("first"));
         var twin = new FetchTopic()
                 .setTopic("__receipts." + TOPIC)
-                .setPartitions(List.of(new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1)));
+                .setPartitions(
+                        List.of(new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1)));
 
-        var answer = ask(gateway, new FetchRequestData().setMinBytes(1).setMaxWaitMs(5_000).setTopics(List.of(twin)), 12);
+        var answer = ask(
+                gateway,
+                new FetchRequestData().setMinBytes(1).setMaxWaitMs(5_000).setTopics(List.of(twin)),
+                12);
         pass(Duration.ofMillis(500));
         produce(gateway, plainBatch("second"));
 
         FetchResponseData fetched = await(answer);
-        return Errors.forCode(fetched.responses().getFirst().partitions().getFirst().errorCode());
+        return Errors.forCode(
+                fetched.responses().getFirst().partitions().getFirst().errorCode());
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.tallystick.knownbugs.KnownBug;
 
 class RetryOrderTest {
     private final RetryOrder order = new RetryOrder();
@@ -69,6 +70,17 @@ class RetryOrderTest {
         }
 
         assertThat(sent).containsExactly(22, 23);
+    }
+
+    /** The gateway sees what it sees of a producer that has given the first batch up. */
+    @KnownBug("GW-701")
+    @Test
+    void aBatchThatCrossesARefusalAndIsASecondOnItsWayDoesNotOvertakeTheRetry() {
+        order.onRefused(new RetryOrder.Try(1, nowNanos, CompletableFuture.completedFuture(nowNanos)), nowNanos);
+
+        offer(2, 1);
+
+        assertThat(sent).containsExactly(1, 2);
     }
 
     private void refuse(int... batches) {
