@@ -8,6 +8,9 @@
 
 **Fix.** For 30 s, the lowest offset counts at which any client of that name begins. A gateway that has been well for 30 s, and awaits no consumer, ends the runs of all groups without members.
 
+**What remains.** A consumer with `earliest` that joins sooner than that is taken for one that has lost its session, so the second half of the script, which waits 15 s, still fails. With the same client ID the two send the same bytes. To tell other IDs apart is left to try.
+`ResumedOffsetsTest#aGroupThatChangesToEarliestWhileItsGatewayIsDownGetsItsBacklog` is marked as expected to fail.
+
 **Tests.** `StartWatchTest#aStrangerThatBeginsAtTheEndIsNotTakenForAGroupThatBeginsAtTheStart`, and `TableNoteTest#aRunsStartOnlyFallsAndEndsWithItsGroup`.
 
 **Cost.** A group with `latest` can be given old records at a rebalance, if a client of its name began at the start within those 30 s.

@@ -531,14 +531,40 @@ class ResumedOffsetsTest {
         }
     }
 
+    @Test
+    @KnownBug("CONN-1111")
+    void aGroupThatChangesToEarliestWhileItsGatewayIsDownGetsItsBacklog() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        publish(1);
+        Map<String, Object> member = Map.of("group.id", GROUP, "group.instance.id", "one");
+        try (var before = new UncommittedReader("latest", member);
+                var _ = gatewayOf(profile)) {
+            GatewayRig.until("it had read", () -> {
+                publish(1);
+                return before.poll();
+            });
+        }
+
+        try (var _ = gatewayOf(profile);
+                var after = new UncommittedReader("earliest", member)) {
+            GatewayRig.until("it had read", after::poll);
+            assertThat(after.offsets).startsWith(0L);
+        }
+    }
+
     /** A member that never commits, of the group that is named after its {@code auto.offset.reset}. */
     private final class UncommittedReader implements AutoCloseable {
         final KafkaConsumer<String, String> consumer;
         final List<Long> offsets = new ArrayList<>();
 
         UncommittedReader(String reset) {
+            this(reset, Map.of());
+        }
+
+        UncommittedReader(String reset, Map<String, Object> overrides) {
             var settings = new HashMap<>(settingsOf("shared"));
             settings.putAll(Map.of("group.id", reset, "auto.offset.reset", reset, "enable.auto.commit", false));
+            settings.putAll(overrides);
             consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
             consumer.subscribe(List.of(ORDERS.topic()));
         }
