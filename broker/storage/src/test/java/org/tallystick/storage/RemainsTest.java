@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.archive.BatchLocation;
@@ -59,12 +61,19 @@ class RemainsTest {
     void alsoIfItLayInKeptSegments(boolean isMoved) throws IOException {
         testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, 64 * Limits.KIB);
         Store store = testStore.start();
-        for (int i = 0; i < 50; i++) {
-            log(store, 4 * Limits.KIB);
+        for (int i = 0; i < 25; i++) {
+            List<Batch> three = Stream.generate(() -> source.batch(PARTITION, 0, new byte[4 * Limits.KIB]))
+                    .limit(3)
+                    .toList();
+            logged.addAll(three);
+            store.appendAndSync(
+                    three.stream().<JournalRecord>map(JournalRecord.Held::new).toList());
+            store.appendAndSync(source.certified(List.of(three.getLast())));
             store.appendAndSync(source.certified(List.of(source.batch(PARTITION + 1, 0, new byte[4 * Limits.KIB]))));
             testStore.runOnly("segments");
         }
         testStore.runBackground();
+        assertThat(store.read(PARTITION, 0, 1).orElseThrow().batches()).hasSizeGreaterThan(2);
         String segment = rot(store, 2);
         assertThat(segment).matches("history-[0-9]+\\.[0-9]+");
 
