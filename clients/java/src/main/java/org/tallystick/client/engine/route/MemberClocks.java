@@ -85,7 +85,9 @@ public final class MemberClocks {
             long own = scheduler.wallMillis() - monotonicMillis();
             return Math.max(time.earliestMillis(), Math.min(time.latestMillis(), own)) - own;
         }));
-        if (recentTime().isPresent()) {
+        if (route.members.isHomeOnly()) {
+            then.accept(Optional.empty());
+        } else if (recentTime().isPresent()) {
             tell.run();
         } else {
             askAQuorum(route, tell);
