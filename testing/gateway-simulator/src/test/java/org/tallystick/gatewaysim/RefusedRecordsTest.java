@@ -69,6 +69,14 @@ class RefusedRecordsTest extends GatewayStory {
         assertThat(produce(startWithACompactedTopic(), plainBatch(place))).isEqualTo(Errors.NONE);
     }
 
+    void reportAFailureThatQuotesAPassword() {
+        produce(
+                startWithACompactedTopic(),
+                plainBatch("{\"state\":\"FAILED\",\"trace\":\"No driver for db?password=hunter2\"}"));
+
+        assertThat(log()).noneMatch(text -> text.contains("hunter2"));
+    }
+
     private static String setting(String name, String value) {
         return "{\"properties\":{\"connector.class\":\"Copy\",\"%s\":\"%s\"}}".formatted(name, value);
     }

@@ -27,7 +27,8 @@ public record TopicPolicy(
         TimestampLead timestampLead) {
     public static final String ALL = "*";
 
-    private static final Pattern OF_CONNECTORS = Pattern.compile("mm2-configs\\..*\\.internal|.*connect-configs");
+    private static final Pattern OF_CONNECTORS =
+            Pattern.compile("mm2-(configs|status)\\..*\\.internal|.*(connect-configs|connect-status|mirror-status)");
 
     public static final TopicPolicy DEFAULT =
             new TopicPolicy(Set.of(), Map.of(), Map.of(), false, Set.of(), 0, TimestampLead.DEFAULT);
@@ -42,7 +43,7 @@ public record TopicPolicy(
         readers = Map.copyOf(readers);
     }
 
-    /** Whether that is where MirrorMaker and, as a rule, Connect keep their connectors' settings. */
+    /** Whether that is where MirrorMaker and, as a rule, Connect keep their connectors' settings, or errors that may quote those. */
     public static boolean isForConnectors(String topic) {
         return OF_CONNECTORS.matcher(topic).matches();
     }

@@ -119,9 +119,12 @@ class PlainCopiesTest {
         String decided = onDefaults.replace("}}", ",\"source.consumer.isolation.level\":\"read_committed\"}}");
         try (var admin = Admin.create(rig.settings())) {
             var settings = new NewTopic(name, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
-            admin.createTopics(List.of(settings)).all().get();
+            admin.createTopics(List.of(settings, new NewTopic("mirror-status", 1, (short) 1)))
+                    .all()
+                    .get();
         }
 
+        assertThat(rig.client.topic("mirror-status").join().isEncrypted()).isTrue();
         assertThat(rig.client.topic(name).join().isEncrypted()).isTrue();
         assertThatThrownBy(() -> send(new ProducerRecord<>(name, "connector-copy", onDefaults)))
                 .hasCauseInstanceOf(PolicyViolationException.class)
