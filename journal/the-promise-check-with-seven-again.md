@@ -19,7 +19,7 @@ Each run below had 8 cores of a busy machine. The model that ran them had made t
 
 A liar can smuggle only a slice that it was offered, into a batch of rightful messages that it leads. So `governs` now has rightful publishers in the closed topics, and a barred one for each partition.
 
-`rolling` and `combined` with seven, `starve` and the stricter `backlog` have not been run.
+`rolling` with seven and the stricter `backlog` have not been run.
 
 ## Seeds
 
@@ -29,3 +29,16 @@ On 7e97db113, 399 of the 400 mixed seeds from 52001000 passed. Seed 52001161 was
 
 On bb189b211, 51 of them ran on crowded cores, without their controls, and 49 found the product right. They were most of those from CORE-201 to OUT-2, in the order of their folders.
 LIB-202 showed its open bug. CORE-205 showed its bug too, and then passed with its control on cores of its own, so its fix does not hold on every machine.
+
+## Later runs
+
+| What | Commit | Outcome |
+|---|---|---|
+| 600 mixed seeds from 56000001 | 44449001f | 597 passed. The others were [NEW-PROGRESS-101](bugs/bug-new-progress-101.md), [NEW-SIM-30](bugs/bug-new-sim-30.md), and seed 56000093, in which an honest node accused an honest leader. |
+| 400 mixed seeds from 57000001 | 8338316a7 | All passed. |
+| `starve` with seven members, seed 56101 | 13e7a511f | It held. |
+| `combined` with seven members, seed 56102 | 13e7a511f | There is no verdict, because we had allowed it only ten minutes. |
+| `pause.yaml` at a tenth of its rate, with all its clients, on 8 crowded cores | 44449001f | It had no violation, but only 32,595 of 3.6 million messages were acknowledged. We stopped `liars.yaml` there before its end. |
+
+A model that had not made them read the changes since e5fc271fd to `RollbackMarkTest`, `RollingUpgradeTest`, `LocalIdentityTest`, `NewcomersNamespaceTest` and `UpgradeFromLevelOneTest`.
+They follow the new level and the stricter rules, and none was eased. All ten cases of `LevelOneFoldersTest` have namesakes in `OldFoldersTest`.
