@@ -18,6 +18,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
@@ -185,7 +186,13 @@ public final class GatewayApp {
 
     /** Whether it can open records there that must not be copied into a plain topic. No framework copies its connectors' settings. */
     public boolean readsSecretsIn(Topic topic) {
-        return hasItsMembersSecret && topic.isEncrypted() && lists(topic) && !TopicPolicy.isForConnectors(topic.name());
+        return hasItsMembersSecret && topic.isEncrypted() && lists(topic) && !keepsItsConnectorsIn(topic);
+    }
+
+    private boolean keepsItsConnectorsIn(Topic topic) {
+        return topic.isCompacted()
+                && TopicPolicy.isForConnectors(topic.name())
+                && topic.access().readers().equals(AppSet.of(name()));
     }
 
     public String member() {

@@ -27,8 +27,8 @@ public record TopicPolicy(
         TimestampLead timestampLead) {
     public static final String ALL = "*";
 
-    private static final Pattern OF_CONNECTORS =
-            Pattern.compile("mm2-(configs|status)\\..*\\.internal|.*(connect-configs|connect-status|mirror-status)");
+    private static final Pattern OF_CONNECTORS = Pattern.compile(
+            "mm2-(configs|status)\\..*\\.internal|(.*[._-])?(connect-configs|connect-status|mirror-status)");
 
     public static final TopicPolicy DEFAULT =
             new TopicPolicy(Set.of(), Map.of(), Map.of(), false, Set.of(), 0, TimestampLead.DEFAULT);

@@ -145,6 +145,20 @@ class PlainCopiesTest {
     }
 
     @Test
+    void anAppsEncryptedTopicIsSecretThoughItIsNamedLikeConnects() throws Exception {
+        String name = "meter-disconnect-status";
+        try (var admin = Admin.create(rig.settings())) {
+            admin.createTopics(
+                            List.of(new NewTopic(name, 1, (short) 1).configs(Map.of("tallystick.encrypted", "true"))))
+                    .all()
+                    .get();
+        }
+        send(new ProducerRecord<>(name, "secret"));
+
+        assertThatItIsRefused(deadLetter("kafka_dlt-original-topic", name));
+    }
+
+    @Test
     void theOperatorCanAllowBoth() throws Exception {
         int port = GatewayRig.freePort();
         try (var _ = rig.startGateway(port, rig.newProfile(0, "open"), "--plain-topics secrets-dlt," + CHANGELOG)
