@@ -708,6 +708,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-404](bug-ops-404.md) | OPS-404: a recovery read each store only up to its first gap |
 | [bug-ops-407](bug-ops-407.md) | OPS-407: one change of keys made a recovery ignore the stored governance log |
 | [bug-rev-7](bug-rev-7.md) | REV-7: the simulator excused or undid damage to cold history |
+| [bug-store-1302](bug-store-1302.md) | STORE-1302: after changes of keys, backups did not bridge rot in a journal |
 | [bug-store-1301](bug-store-1301.md) | STORE-1301: rot in an app's name made a recovery lose all of its later messages |
 | [bug-kb-24](bug-kb-24.md) | KB-24: tiny messages fill the disks within the shares (open) |
 | [bug-ops-1009](bug-ops-1009.md) | OPS-1009: rot in a state file made a recovery lose intact messages, and show no loss |

@@ -135,8 +135,10 @@ public final class NodeRecovery {
      * Returns the size of the file.
      */
     public long supply(Collection<ShownReceipt> receipts) throws IOException {
-        boolean hasCold = config.cold() != null
-                && onDataFolder((store, cold) -> addColdHistory(store, cold, store.recovered(), this::suppliedAfter));
+        boolean hasCold = onDataFolder((store, cold) -> {
+            new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
+            return addColdHistory(store, cold, store.recovered(), this::suppliedAfter);
+        });
         return onStoppedNode(hasCold, (replica, store, inCold) -> {
             var setAside = new SetAsideHistory(store, seat, folder);
             setAside.addTo(replica);
@@ -144,7 +146,6 @@ public final class NodeRecovery {
                     (partition, height) -> setAside.after(partition, height).or(() -> suppliedAfter(partition, height));
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
-                setAside.putBack(journalOf(store));
                 int number = folder.statedReportOf(seat.member()).orElseThrow().number();
                 return writeSupply(
                         replica,

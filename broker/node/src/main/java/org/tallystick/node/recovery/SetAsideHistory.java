@@ -1,5 +1,11 @@
 package org.tallystick.node.recovery;
 
+import java.util.Objects;
+import java.util.HashMap;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.crypto.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,11 +37,13 @@ final class SetAsideHistory implements StoppedReplica.Spares {
 
     private final Store store;
     private final Seat seat;
+    private final RecoveryFolder folder;
     private final SortedMap<Integer, SetAside> partitions;
 
     SetAsideHistory(Store store, Seat seat, RecoveryFolder folder) throws IOException {
         this.store = store;
         this.seat = seat;
+        this.folder = folder;
         partitions = keptBy(store.localLog().enactedRecovery(), store, seat, folder);
     }
 
@@ -68,7 +76,7 @@ final class SetAsideHistory implements StoppedReplica.Spares {
     }
 
     /** Leads each of the folder's logs on as far as there is no gap. A crash only leaves some of that to the next run. */
-    void putBack(Journal journal) {
+    void putBack(Journal journal) throws IOException {
         for (int partition : partitions.keySet()) {
             for (Optional<CertifiedRange> next = following(partition); next.isPresent(); next = following(partition)) {
                 var records = new ArrayList<JournalRecord>();
@@ -80,11 +88,34 @@ final class SetAsideHistory implements StoppedReplica.Spares {
     }
 
     /** A folder with batches of a topic whose creation is lost could enact no plan. */
-    private Optional<CertifiedRange> following(int partition) {
-        return after(partition, store.height(partition))
+    private Optional<CertifiedRange> following(int partition) throws IOException {
+        Optional<CertifiedRange> own = after(partition, store.height(partition));
+        return (own.isPresent() ? own : acrossTheGap(partition))
                 .filter(range -> range.first().follows(store.localLog().head(partition)))
                 .filter(range -> range.first().height() > 1
                         || range.first().governanceHeight() <= store.height(Catalog.GOVERNANCE_PARTITION));
+    }
+
+    /** Its own hashes and certificate vouch for the others' batches, whose certificates may be by keys that have been retired since. */
+    private Optional<CertifiedRange> acrossTheGap(int partition) throws IOException {
+        SetAside found = Objects.requireNonNull(partitions.get(partition));
+        long head = store.height(partition);
+        long resumesAt = found.nextAfter(head);
+        if (resumesAt - head > Limits.MAX_RANGE_BATCHES || resumesAt == head + 1) {
+            return Optional.empty();
+        }
+        var offered = new HashMap<Digest, Batch>();
+        RecoveryFolder.PartReader<SuppliedRange> collect = next -> next.range().batches().stream()
+                .filter(batch -> batch.partition() == partition && batch.height() > head && batch.height() < resumesAt)
+                .forEach(batch -> offered.put(batch.hash(), batch));
+        for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+            var _ = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).read(collect, collect, _ -> {});
+        }
+        var bridge = new ArrayList<Batch>();
+        for (Batch batch = offered.get(found.parentOf(resumesAt)); batch != null; batch = offered.get(batch.parent())) {
+            bridge.addFirst(batch);
+        }
+        return found.rangeWith(resumesAt, bridge);
     }
 
     /** Lets the replica report and supply the rest. Returns the partitions in which that lies beyond a gap. */

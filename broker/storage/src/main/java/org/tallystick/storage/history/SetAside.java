@@ -162,16 +162,26 @@ public final class SetAside implements Remains {
         return Objects.requireNonNullElse(line.higherKey(height), Long.MAX_VALUE);
     }
 
+    /** The hash of the batch below one that it has. */
+    public Digest parentOf(long height) {
+        return Objects.requireNonNull(line.get(height)).parent;
+    }
+
     /** It begins at that height. */
     @Override
     public Optional<CertifiedRange> rangeWith(long height) throws IOException {
-        var batches = new ArrayList<Batch>();
+        return rangeWith(height, List.of());
+    }
+
+    /** The same, with batches from elsewhere put before it. Empty unless the last of them is its parent. */
+    public Optional<CertifiedRange> rangeWith(long height, List<Batch> before) throws IOException {
+        var batches = new ArrayList<>(before);
         CertifiedRange range = null;
-        long bytes = 0;
+        long bytes = before.stream().mapToLong(Batch::sizeBytes).sum();
         for (Link link = line.get(height); link != null; link = line.get(link.height + 1)) {
             Batch batch = sieve.read(link.place);
             bytes += batch.sizeBytes();
-            if (batches.size() == Limits.MAX_RANGE_BATCHES
+            if (batches.size() >= Limits.MAX_RANGE_BATCHES
                     || bytes > (range == null ? Limits.MAX_RANGE_BYTES : RANGE_BYTES)
                     || (!batches.isEmpty() && !batch.follows(batches.getLast()))) {
                 break;

@@ -316,7 +316,7 @@ class RecoveryFromARottenDiskTest {
         rot(data, "history-", text);
     }
 
-    private static void rot(Path data, String prefix, String text) throws IOException {
+    static void rot(Path data, String prefix, String text) throws IOException {
         List<Path> history;
         try (Stream<Path> files = Files.list(data)) {
             history = files.filter(file -> file.getFileName().toString().startsWith(prefix))
