@@ -43,12 +43,16 @@ class RottenJournalAfterNewKeysTest {
             onNode(exchange, "supply", 0).succeeded();
             onNode(exchange, "supply", SURVIVOR).succeeded();
 
-            assertThat(exchange.as(1, "recover sign recovery").succeeded().out()).doesNotContain("LOSS");
+            assertThat(exchange.as(1, "recover sign recovery").succeeded().out())
+                    .doesNotContain("LOSS");
         }
     }
 
     private static void log(SmallExchange exchange, String text, int count, int holder) {
-        exchange.start("publish rotten --timeout 120").type(text + "\n").finish().succeeded();
+        exchange.start("publish rotten --timeout 120")
+                .type(text + "\n")
+                .finish()
+                .succeeded();
         exchange.tally("subscribe rotten --from-beginning --max " + count + " --only-member "
                         + exchange.files.roster().memberName(holder))
                 .succeeded();
