@@ -739,11 +739,15 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-208](bug-ops-208.md) | OPS-208: the doctor found no problem where there was one |
 | [bug-ops-1001](bug-ops-1001.md) | OPS-1001: a member was let stop while two others could not reach each other |
 | [bug-ops-1007](bug-ops-1007.md) | OPS-1007: at level 3, the previous release's `subscribe --idle` printed nothing and exited 0 |
+| [bug-ops-1301](bug-ops-1301.md) | OPS-1301: metrics show a newcomer under its predecessor's name (open) |
 | [bug-kb-2](bug-kb-2.md) | KB-2: a recovery after changes of keys lost what the stores held |
 | [bug-new-progress-101](bug-new-progress-101.md) | NEW-PROGRESS-101: a height that a liar had hidden stayed hidden after it stopped lying |
 | [bug-new-sim-30](bug-new-sim-30.md) | NEW-SIM-30: the simulator's own questions used up a run's events |
 | [bug-kb-14](bug-kb-14.md) | KB-14: five current nodes changed leaders and certified almost nothing for 90 s |
 | [bug-kb-15](bug-kb-15.md) | KB-15: a freeze or a return of two members held messages for up to 16.5 s |
 | [bug-kb-16](bug-kb-16.md) | KB-16: after a power cut, a backlog never cleared on two cores |
+| [bug-kb-20](bug-kb-20.md) | KB-20: a flood whose tags are wrong for the followers holds messages up (open) |
+| [bug-kb-22](bug-kb-22.md) | KB-22: a liar's locks take memory without bound during a halt (open) |
+| [bug-kb-23](bug-kb-23.md) | KB-23: a lying member logs its rate once for each leader (open) |
 | [bug-gw-1101](bug-gw-1101.md) | GW-1101: an aiokafka producer never found the standby |
 | [bug-gw-1203](bug-gw-1203.md) | GW-1203: half of aiokafka's clients could not start while the standby was down |

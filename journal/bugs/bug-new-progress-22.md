@@ -15,4 +15,6 @@ so slices waited in eight or more of its partitions, and the other follower accu
 **A third.** Seed 23002711 allows 2,207 bytes. The leader's checkpoint was not certified, probably for its date, since the clocks were apart. No honest follower prepared the batch behind it.
 The leader proposed nothing more, presumably because that batch filled its window, and was accused in the same way.
 
+**A fourth,** perhaps. In mixed seed 56000093 on 44449001f, a node entered a view early on a liar's word, and accused its honest leader half a second after that had started. Its cause was not traced.
+
 **Test.** `HeldUpLeaderTest.norIsItAccusedIfSlicesWaitInManyOfItsPartitions` shows the second way, and is marked as expected to fail. It replaced a replay of the first seed, which came to mean something else and passed without a fix. The first way has no test.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +50,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.RosterFile;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Decision;
@@ -60,6 +63,7 @@ import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.FreePorts;
@@ -313,6 +317,20 @@ class RosterChangesTest {
             assertThat(ofTheLeaver.isConclusive(files.roster())).isTrue();
             assertThat(ofTheLeaver.publisherMember(latest()))
                     .isEqualTo(files.roster().memberName(4));
+        }
+    }
+
+    @Test
+    @Order(6)
+    @KnownBug("OPS-1301")
+    void aNodeThatHasRunThroughItAllNamesTheNewcomerInItsMetrics() throws IOException {
+        URI metrics =
+                URI.create("http://" + NodeConfig.read(files.configFile(0)).httpListen() + "/metrics");
+        try (InputStream in = metrics.toURL().openStream()) {
+            assertThat(new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                            .lines()
+                            .filter(line -> line.startsWith("tallystick_peers_alive")))
+                    .anyMatch(line -> line.contains("railway"));
         }
     }
 
