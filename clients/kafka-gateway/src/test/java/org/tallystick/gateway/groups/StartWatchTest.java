@@ -83,6 +83,17 @@ class StartWatchTest {
     }
 
     @Test
+    @KnownBug("CONN-1116")
+    void aLateStrangerThatReadsFromTheStartSetsNoGroupBack() {
+        tell("billing");
+        beginAtTheEnd(1, 7);
+        watch.onFetch(CLIENT, 1, ORDERS, 8);
+        watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);
+
+        assertThat(watch.onFetch(CLIENT, 2, ORDERS, 0)).isEmpty();
+    }
+
+    @Test
     void aMonitorThatLooksUpBothEndsChangesNothing() {
         tell("billing");
         watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);
