@@ -285,3 +285,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-the-core-at-a-distance](testing-the-core-at-a-distance.md) | The core at 44449001f, with four recorded runs, a verdict for each promise, and two finds. |
 | [testing-positions-through-recoveries](testing-positions-through-recoveries.md) | The clients and connectors at 44449001f, with seven finds. |
 | [testing-recoveries-after-rot](testing-recoveries-after-rot.md) | Upgrades, recoveries and the operator's answers at 44449001f, with nine finds. |
+| [testing-groups-without-a-commit](testing-groups-without-a-commit.md) | The fixes of positions and of the commands up to 96e8ae488, with eight finds. |
+| [testing-streams-secrets-and-stranded-gateways](testing-streams-secrets-and-stranded-gateways.md) | The fixes of the gateway and of encryption up to 3d3a36b6f, with six finds. |
+| [testing-rot-in-a-journal](testing-rot-in-a-journal.md) | The fixes of recoveries and credentials up to 568c04aac, with three finds. |

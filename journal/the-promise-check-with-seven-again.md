@@ -36,6 +36,7 @@ LIB-202 showed its open bug. CORE-205 showed its bug too, and then passed with i
 |---|---|---|
 | 600 mixed seeds from 56000001 | 44449001f | 597 passed. The others were [NEW-PROGRESS-101](bugs/bug-new-progress-101.md), [NEW-SIM-30](bugs/bug-new-sim-30.md), and seed 56000093, in which an honest node accused an honest leader. |
 | 400 mixed seeds from 57000001 | 8338316a7 | All passed. |
+| The 23 scripts of the bugs OUT, PROOF and SPEC, without their controls | f5eab7021 | All found the product right. |
 | `starve` with seven members, seed 56101 | 13e7a511f | It held. |
 | `combined` with seven members, seed 56102 | 13e7a511f | There is no verdict, because we had allowed it only ten minutes. |
 | `pause.yaml` at a tenth of its rate, with all its clients, on 8 crowded cores | 44449001f | It had no violation, but only 32,595 of 3.6 million messages were acknowledged. We stopped `liars.yaml` there before its end. |

@@ -1,4 +1,4 @@
-# CORE-407: a subscriber never gets past a batch that takes over a minute on its line
+# CORE-407: a subscriber never gets past a batch that takes over a minute on its line (partly open)
 
 A model that tested the core and had not written it found this, on four unchanged nodes and separate client processes.
 
@@ -15,3 +15,6 @@ A model that tested the core and had not written it found this, on four unchange
 **Test.** `SlowLineTest#aMessageThatTakesOverAMinuteGetsThroughToo`.
 
 **Cost.** A liar that trickles an answer keeps its connection for ten minutes, and not one. The client still asks others meanwhile.
+
+**Still open, with no test.** [A model that tested the fix](../testing-rot-in-a-journal.md) sent 1 MB over 128 kbit/s twice. Once it came after 149 s, and once not within 330 s.
+In that run the reader left members 28 times, the last because another had proved a greater height. No further fix has been tried.

@@ -1,4 +1,4 @@
-# Half of aiokafka's clients cannot start while the standby is down (GW-1203)
+# Half of aiokafka's clients cannot start while the standby is down (GW-1203) (partly open)
 
 **Who found it.** A model that tested the fixes of GW-1101 and CONN-402 and had not written them.
 
@@ -13,3 +13,5 @@
 **Fix.** That first answer lists only the gateways that run. See [GW-1101](bug-gw-1101.md).
 
 **Test.** `TopicsAsToldTest#butItsFirstAnswerHasJustThoseThatRunAtThatMoment`.
+
+**Still open, with no test.** A standby that runs and has reached no member is still listed, and 6 of 16 clients failed on 3d3a36b6f. It could say so in its answers to probes, and be left out.
