@@ -288,3 +288,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-groups-without-a-commit](testing-groups-without-a-commit.md) | The fixes of positions and of the commands up to 96e8ae488, with eight finds. |
 | [testing-streams-secrets-and-stranded-gateways](testing-streams-secrets-and-stranded-gateways.md) | The fixes of the gateway and of encryption up to 3d3a36b6f, with six finds. |
 | [testing-rot-in-a-journal](testing-rot-in-a-journal.md) | The fixes of recoveries and credentials up to 568c04aac, with three finds. |
+| [second-checks-of-changed-tests](second-checks-of-changed-tests.md) | Changed tests, arguments that no fix is possible, and the changelog, as read at 3d3a36b6f. |
