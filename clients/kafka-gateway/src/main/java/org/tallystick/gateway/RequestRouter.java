@@ -278,19 +278,22 @@ final class RequestRouter implements RequestHandler {
                 software,
                 request,
                 holder,
-                Stream.concat(Stream.of(peers.own()), peersFor(request).stream())
+                Stream.concat(Stream.of(peers.own()), peersFor(software, request).stream())
                         .toList()));
     }
 
     /**
      * P8: producers and consumers keep the list for minutes, in which a gateway that is down may become the only one. Admin clients, which
      * name no topic here, would wait for every broker on it. Nor does aiokafka's producer name one, but it asks in an old version.
+     *
+     * <p>A Java producer has time for one question before it connects to a frozen leader again. If that goes to a gateway which is down, it
+     * can stay with the leader until its records expire. So it hears of those only if it would otherwise know no second gateway.
      */
-    private List<Address> peersFor(AbstractRequest request) {
+    private List<Address> peersFor(ClientSoftware software, AbstractRequest request) {
         boolean keepsTheList = request instanceof MetadataRequest metadata
                 && (metadata.version() == METADATA_VERSION_OF_AIOKAFKA
                         || (!metadata.isAllTopics() && !metadata.data().topics().isEmpty()));
-        return keepsTheList ? peers.others() : peers.listed();
+        return keepsTheList && !(software == ClientSoftware.JAVA && peers.isAnyWell()) ? peers.others() : peers.listed();
     }
 
     /**

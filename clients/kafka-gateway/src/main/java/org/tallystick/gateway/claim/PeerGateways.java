@@ -107,6 +107,10 @@ public final class PeerGateways {
         return atNanos != null && System.nanoTime() - atNanos < LONGEST_STALL.toNanos();
     }
 
+    public boolean isAnyWell() {
+        return states.values().stream().anyMatch(State::isWell);
+    }
+
     public boolean isAnyCutOff() {
         return states.containsValue(State.CUT_OFF);
     }

@@ -1,5 +1,7 @@
 package org.tallystick.acceptance.kafka;
 
+import java.util.ArrayList;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -140,6 +142,42 @@ class GatewayHandoverTest {
                         .isOne();
             }
         }
+    }
+
+    /** With these pauses, one that is refused by the gateway that is down asks no other. Each would choose that at even odds. */
+    @Test
+    void soDoManyWhileAThirdGatewayIsDown() throws Exception {
+        String topic = rig.topic(1);
+        String ofThree = cluster + ",127.0.0.1:" + GatewayRig.freePort();
+        var producers = new ArrayList<KafkaProducer<String, String>>();
+        try (var first = rig.startGateway(one, app, ofThree).awaitOutput("ready:");
+                var second = rig.startGateway(other, app, ofThree).awaitOutput("ready:")) {
+            first.awaitOutput("is running");
+            for (int n = 0; n < 12; n++) {
+                producers.add(rig.producer(
+                        atTheFirst,
+                        "request.timeout.ms=10000",
+                        "delivery.timeout.ms=40000",
+                        "reconnect.backoff.ms=2000",
+                        "reconnect.backoff.max.ms=2000",
+                        "retry.backoff.ms=4000",
+                        "retry.backoff.max.ms=4000"));
+            }
+            sendWithEach(producers, topic);
+            first.signal("STOP");
+            second.awaitOutput("This gateway serves");
+
+            sendWithEach(producers, topic);
+        } finally {
+            producers.forEach(producer -> producer.close(Duration.ZERO));
+        }
+    }
+
+    private static void sendWithEach(List<KafkaProducer<String, String>> producers, String topic) {
+        assertThat(producers.stream()
+                        .map(producer -> producer.send(new ProducerRecord<>(topic, "pay")))
+                        .toList())
+                .allSatisfy(sent -> assertThat(sent).succeedsWithin(GatewayRig.PATIENCE));
     }
 
     /** It has no connection to the standby, and its question for the leader times out too. It connects again before it asks again. */

@@ -288,6 +288,9 @@ final class GatewayRig implements AutoCloseable {
     static void until(String what, BooleanSupplier condition) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
+            assertThat(Thread.currentThread().isInterrupted())
+                    .as("the test's time ran out, waiting until %s", what)
+                    .isFalse();
             assertThat(System.nanoTime() - deadline)
                     .as("waiting until %s", what)
                     .isNegative();

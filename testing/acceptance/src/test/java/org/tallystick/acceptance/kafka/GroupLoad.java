@@ -1,5 +1,8 @@
 package org.tallystick.acceptance.kafka;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.errors.InterruptException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -37,6 +40,8 @@ final class GroupLoad implements AutoCloseable {
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
     private final AtomicLong worstDeliveryMillis = new AtomicLong();
     private final AtomicLong worstAcknowledgementMillis = new AtomicLong();
+    private final AtomicLong acknowledged = new AtomicLong();
+    private final AtomicReference<@Nullable Exception> sendFailure = new AtomicReference<>();
     private volatile boolean isClosed;
 
     GroupLoad(GatewayRig rig, String topic, String... settings) {
@@ -91,20 +96,43 @@ final class GroupLoad implements AutoCloseable {
             long atMillis = System.currentTimeMillis();
             sent.add(producer.send(
                     new ProducerRecord<>(topic, sent.size() % PARTITIONS, atMillis, null, "message " + sent.size()),
-                    (_, _) -> worstAcknowledgementMillis.accumulateAndGet(
-                            System.currentTimeMillis() - atMillis, Math::max)));
+                    (_, error) -> onAnswered(atMillis, error)));
         }
-        producer.flush();
-        GatewayRig.until("all was read", () -> {
-            LockSupport.parkNanos(10_000_000);
-            return timesRead.size() >= sent.size() || !problems.isEmpty();
-        });
+        try {
+            producer.flush();
+            assertThat(sendFailure.get()).as("the first send that failed").isNull();
+            GatewayRig.until("all was read", () -> {
+                LockSupport.parkNanos(10_000_000);
+                return timesRead.size() >= sent.size() || !problems.isEmpty();
+            });
+        } catch (AssertionError | InterruptException e) {
+            throw new AssertionError(stage + ": " + progress(), e);
+        }
         System.out.printf(
                 "%s: at worst %d ms to an acknowledgement and %d ms to a delivery, and %d read again so far%n",
                 stage,
                 worstAcknowledgementMillis.getAndSet(0),
                 worstDeliveryMillis.getAndSet(0),
                 timesRead.values().stream().filter(times -> times > 1).count());
+    }
+
+    private void onAnswered(long sentAtMillis, @Nullable Exception error) {
+        worstAcknowledgementMillis.accumulateAndGet(System.currentTimeMillis() - sentAtMillis, Math::max);
+        if (error == null) {
+            acknowledged.incrementAndGet();
+        } else {
+            sendFailure.compareAndSet(null, error);
+        }
+    }
+
+    private String progress() {
+        return "of %d records %d are acknowledged and %d read. The partitions' owners are %s, and the consumers are at %s"
+                .formatted(
+                        sent.size(),
+                        acknowledged.get(),
+                        timesRead.size(),
+                        owners,
+                        consumers.stream().map(one -> List.of(one.getStackTrace())).toList());
     }
 
     void assertThatAllIsLoggedOnceAndReadByOneOwner() throws ExecutionException, InterruptedException {
@@ -122,6 +150,8 @@ final class GroupLoad implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        // After the test's timeout, a further failure here would bury the one that says where it stood.
+        var _ = Thread.interrupted();
         producer.close(Duration.ZERO);
         GatewayRig.until("the consumers had closed", () -> {
             LockSupport.parkNanos(10_000_000);
