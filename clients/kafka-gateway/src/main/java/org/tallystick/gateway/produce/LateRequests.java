@@ -13,7 +13,8 @@ import org.tallystick.gateway.claim.Marks;
  * P4: finds the requests that may have been held up on a connection which their producer has since left. The retry of such a request
  * may be logged in other partitions already, and its mark be gone.
  *
- * <p>An app has one. It need not outlive the gateway, as no connection does. The claim's thread does all but {@link #connect}.
+ * <p>An app has one, which remembers its last requests. Of a producer that had sent before those, or to another gateway, any records may have
+ * been taken. The claim's thread does all but {@link #connect}.
  */
 final class LateRequests {
     /** P8: a client that never asks for the partitions on this connection shows by its retries that it still uses it. */
@@ -25,16 +26,21 @@ final class LateRequests {
      * @param records a hash of the producer and its records without a key, whatever their partitions and timestamps
      * @param layout a hash of which of them go to which partition
      * @param stampMillis when the client sent the request, if its records tell
+     * @param isOfAMarkedProducer whether {@link AskingProducers} has its producer from an earlier request
      */
     record Arrival(
             long producerId,
             long records,
             long layout,
             @Nullable Long stampMillis,
-            long atMillis) {}
+            long atMillis, boolean isOfAMarkedProducer) {}
 
-    /** A request that was taken, and its place among all those of the app. */
-    private record Taken(long serial, @Nullable Long stampMillis) {}
+    /**
+     * A request that was taken, and its place among all those of the app.
+     *
+     * @param firstSerial that of its producer's first, or 0 if that is not known
+     */
+    private record Taken(long serial, @Nullable Long stampMillis, long firstSerial) {}
 
     /** How things stood when a connection fell under suspicion. */
     private record Suspicion(long serial, long sinceMillis, long listings) {}
@@ -56,10 +62,12 @@ final class LateRequests {
          * @param listings how often the client has asked for partitions on this connection
          */
         boolean mayBeLate(Arrival next, long listings, UnnamedLibrary library) {
-            boolean wasTakenBefore = takenRecords.contains(next.records);
+            Taken latest = latestByProducer.get(next.producerId);
+            boolean remembersAll = latest != null && latest.firstSerial > Math.max(0, serial - Marks.MAX_MARKS);
+            boolean mayHaveBeenTaken = takenRecords.contains(next.records) || (next.isOfAMarkedProducer && !remembersAll);
             // P4: a further late try would have other partitions. A client that has heard the refusal and does not ask
             // sends the same. kafkajs always asks.
-            boolean mayBeAFurtherTry = wasTakenBefore
+            boolean mayBeAFurtherTry = mayHaveBeenTaken
                     && (library == UnnamedLibrary.KAFKAJS
                             || (!refusedLayouts.contains(next.layout) && refusedLayouts.size() < MAX_REFUSED_LAYOUTS));
             if (suspicion != null
@@ -69,8 +77,7 @@ final class LateRequests {
                 suspicion = null;
                 refusedLayouts.clear();
             }
-            Taken latest = latestByProducer.get(next.producerId);
-            boolean mayHaveOpenedLate = !isInUse && listings == 0 && wasTakenBefore;
+            boolean mayHaveOpenedLate = !isInUse && listings == 0 && mayHaveBeenTaken;
             if (suspicion == null
                     && (mayHaveOpenedLate || (latest != null && hasOvertaken(latest, next.stampMillis)))) {
                 suspicion = new Suspicion(serial, next.atMillis, listings);
@@ -96,7 +103,9 @@ final class LateRequests {
             }
             long next = serial + 1;
             serial = next;
-            latestByProducer.putLast(taken.producerId, new Taken(next, taken.stampMillis));
+            Taken before = latestByProducer.get(taken.producerId);
+            long firstSerial = before != null ? before.firstSerial : taken.isOfAMarkedProducer ? 0 : next;
+            latestByProducer.putLast(taken.producerId, new Taken(next, taken.stampMillis, firstSerial));
             if (latestByProducer.size() > Marks.MAX_MARKS) {
                 latestByProducer.pollFirstEntry();
             }

@@ -207,7 +207,7 @@ public final class MovedRetries {
         }
 
         private LateRequests.Arrival arrival() {
-            return new LateRequests.Arrival(producerId, key, deal.layout(), stampMillis, arrivedAtMillis);
+            return new LateRequests.Arrival(producerId, key, deal.layout(), stampMillis, arrivedAtMillis, askingProducers.has(producerId));
         }
 
         /** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */
@@ -271,6 +271,7 @@ public final class MovedRetries {
     private final PartitionOrder partitionOrder = new PartitionOrder();
     private final AbandonedNumbers abandonedNumbers = new AbandonedNumbers();
     private final TurnedLists turnedLists;
+    private final AskingProducers askingProducers;
 
     /** When each of the last few arrived. */
     private final SequencedMap<Misplaced, Long> misplaced = new LinkedHashMap<>();
@@ -305,6 +306,7 @@ public final class MovedRetries {
             LongSupplier clockMillis) {
         this.store = store;
         this.turnedLists = new TurnedLists(store);
+        this.askingProducers = new AskingProducers(store, idle);
         this.lateRequests = lateRequests.connect();
         this.movedKeys = movedKeys;
         this.thread = thread;
@@ -463,7 +465,9 @@ public final class MovedRetries {
         forgetBatchesOf(request.key);
         request.batches.forEach(
                 (partition, batch) -> marked.put(partition, new MarkedBatch(request.key, batch.firstSequence())));
-        return CompletableFuture.allOf(stored, take(request));
+        boolean hasAsked = library == UnnamedLibrary.KAFKAJS && partitionOrder.listings() > 0;
+        return CompletableFuture.allOf(
+                stored, take(request), askingProducers.onTaken(request.producerId, hasAsked, request.arrivedAtMillis));
     }
 
     private void inheritPlacingOf(MovedKeys.Placing next) {

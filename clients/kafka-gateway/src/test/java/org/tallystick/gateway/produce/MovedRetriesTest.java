@@ -1,5 +1,6 @@
 package org.tallystick.gateway.produce;
 
+import org.tallystick.gateway.claim.Marks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -64,7 +65,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     private final Map<Long, byte[]> marks = new HashMap<>();
     private final Map<String, String> log = new HashMap<>();
     private final int[] sequences = new int[PARTITIONS];
-    private final LateRequests lateRequests = new LateRequests();
+    private LateRequests lateRequests = new LateRequests();
     private final MovedKeys movedKeys = new MovedKeys(IDLE);
     private byte @Nullable [] keyOfRecords;
     private long nowMillis = 1;
@@ -511,6 +512,62 @@ class MovedRetriesTest implements MovedRetries.Store {
         var layout = deal(List.of("a"));
 
         assertThatLateTriesAreNotLogged(List.of(layout, layout));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norAreThoseThatReachTheNextGateway(boolean followTheirProducer) {
+        var late = loseATryOfKafkajs();
+        lateRequests = new LateRequests();
+        if (followTheirProducer) {
+            connection = connect();
+            askForPartitions();
+        }
+        send(List.of("b"));
+
+        assertThatItIsNotLoggedOnANewConnection(late);
+    }
+
+    @Test
+    void orOneThatHasForgottenTheRetry() {
+        var late = loseATryOfKafkajs();
+        IntStream.range(0, Marks.MAX_MARKS).forEach(n -> send(List.of("record " + n)));
+
+        assertThatItIsNotLoggedOnANewConnection(late);
+    }
+
+    @Test
+    void onlySuchAGatewayCostsAClientThatConnectsAnewWithoutAskingATry() {
+        loseATryOfKafkajs();
+        connection = connect();
+        send(List.of("b"));
+        assertThat(refusals).isZero();
+
+        lateRequests = new LateRequests();
+        connection = connect();
+
+        assertThat(List.of("c", "d")).allMatch(value -> send(List.of(value)) == Verdict.SENT);
+        assertThat(refusals).isOne();
+    }
+
+    private Map<Integer, List<String>> loseATryOfKafkajs() {
+        isKnownToBeKafkajs = true;
+        delayMillis = IDLE.toMillis();
+        connection = connect();
+        askForPartitions();
+        var late = deal(List.of("a"));
+        send(List.of("a"));
+        send(List.of("further"));
+        return late;
+    }
+
+    private void assertThatItIsNotLoggedOnANewConnection(Map<Integer, List<String>> late) {
+        connection = connect();
+        for (int tries = 0; tries < 2; tries++, nowMillis += 2_000) {
+            attempt(late);
+        }
+
+        assertThat(log.values()).filteredOn("a"::equals).hasSize(1);
     }
 
     /** Another send has asked for the partitions in between. The gateway sees what it sees of a live client that repeats a record. */
