@@ -22,13 +22,22 @@ final class RetryOrder {
     /** P8: the client does not say when a batch expires. By default it tries again within a second. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** A request that arrives this long after a refusal went out has not crossed it. */
+    /** A request that arrives this long after a refusal went out has crossed it only on a very slow line. */
     private static final long CROSSING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** Three waits for a turn outlast the client's pause. So however slow the line is, a batch that it holds comes before a later one's fourth try. */
+    private static final int TRIES_THAT_SETTLE = 4;
 
     /** @param answeredAtNanos completes when the answer to its request goes out, behind those to all earlier ones */
     record Try(int checksum, long arrivedAtNanos, CompletableFuture<Long> answeredAtNanos) {}
 
     private static final class Place {
+        final long firstAtNanos;
+        int tries = 1;
+
+        /** Those of its tries that came while batches could be sent. */
+        int waits;
+
         Try last;
         long seenAtNanos;
 
@@ -36,13 +45,13 @@ final class RetryOrder {
         CompletableFuture<Void> turn = CompletableFuture.completedFuture(null);
 
         Place(Try first) {
+            this.firstAtNanos = first.arrivedAtNanos;
             this.last = first;
         }
 
-        /** The client sends no new batch while it holds a refused one that it means to send again. */
-        boolean isGivenUpBefore(Try first) {
-            return isVacant()
-                    && first.arrivedAtNanos - last.answeredAtNanos.getNow(first.arrivedAtNanos) > CROSSING_NANOS;
+        /** How long it had been with its client when that batch first came. It is not positive if it has come back since. */
+        long nanosAwayBefore(Place later) {
+            return isVacant() ? later.firstAtNanos - last.answeredAtNanos.getNow(later.firstAtNanos) : 0;
         }
 
         boolean isVacant() {
@@ -54,6 +63,9 @@ final class RetryOrder {
 
     /** Since when batches could have been sent, but for the first place's. */
     private @Nullable Long stuckSinceNanos;
+
+    /** The client is known to try a batch this often. */
+    private int mostTries = 1;
 
     boolean isEmpty() {
         return places.isEmpty();
@@ -70,19 +82,29 @@ final class RetryOrder {
      * must do so soon, as the client may have no request to spare for the missing one.
      */
     void await(Try next, long nowNanos, CompletableFuture<Void> turn) {
-        Place place = earlierPlaceOf(next).orElseGet(() -> {
-            // P8: a client with few retries would also give up each batch that is refused for waiting.
-            if (places.stream().anyMatch(earlier -> earlier.isGivenUpBefore(next))) {
-                places.removeIf(Place::isVacant);
-            }
-            return newPlaceFor(next);
-        });
+        Place place = earlierPlaceOf(next).orElseGet(() -> newPlaceFor(next));
         place.seenAtNanos = nowNanos;
         place.turn = turn;
+        place.waits++;
+        forgetThoseGivenUpBefore(place);
         forgetExpired(nowNanos);
         while (!places.isEmpty() && !places.element().isVacant()) {
             stuckSinceNanos = null;
             places.remove().turn.complete(null);
+        }
+    }
+
+    /**
+     * The client sends no new batch while it holds a refused one that it means to send again. But the new one may have crossed the refusal, so
+     * it waits for as many tries as settle that. P8: it does not wait beyond the last that its client is known to make.
+     */
+    private void forgetThoseGivenUpBefore(Place later) {
+        int enoughTries = Math.min(mostTries, TRIES_THAT_SETTLE);
+        long limitNanos = later.waits >= enoughTries ? CROSSING_NANOS : PATIENCE_NANOS;
+        if (places.removeIf(earlier -> earlier.nanosAwayBefore(later) > limitNanos) && later.waits >= enoughTries) {
+            places.removeIf(earlier -> earlier.isVacant()
+                    && earlier.tries >= enoughTries
+                    && earlier.last.arrivedAtNanos - later.firstAtNanos <= 0);
         }
     }
 
@@ -93,6 +115,8 @@ final class RetryOrder {
                     && place.isVacant()
                     && next.arrivedAtNanos - place.seenAtNanos > 0) {
                 place.last = next;
+                place.tries++;
+                mostTries = Math.max(mostTries, place.tries);
                 return Optional.of(place);
             }
         }

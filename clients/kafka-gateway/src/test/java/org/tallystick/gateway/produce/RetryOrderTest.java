@@ -1,5 +1,7 @@
 package org.tallystick.gateway.produce;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -70,6 +72,49 @@ class RetryOrderTest {
         }
 
         assertThat(sent).containsExactly(22, 23);
+    }
+
+    @Test
+    void onceTheClientHasRetriedASlowBatchThatCrossesARefusalDoesNotOvertake() {
+        refuseAndAnswer(1, 7);
+
+        offer(2);
+        offer(3, 2);
+        offer(2, 3, 1);
+
+        assertThat(sent).containsExactly(1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4, 7})
+    void aBatchThatFollowsOneThatWasGivenUpIsSentByItsLastTryOrItsFourth(int tries) {
+        refuseAndAnswer(1, tries);
+
+        for (int n = 1; n < Math.min(tries, 4); n++) {
+            offer(2, 3);
+        }
+        offer(tries == 1 ? new int[] {2, 3} : new int[] {3, 2});
+
+        assertThat(sent).containsExactly(2, 3);
+    }
+
+    /** Both have two tries. The gateway sees the same of a client that has more, and will send the first again. */
+    @KnownBug("GW-1201")
+    @Test
+    void soIsOneThatWasUnderWayWithThat() {
+        refuse(1, 2);
+        refuseAndAnswer(1, 1);
+
+        offer(2);
+
+        assertThat(sent).containsExactly(2);
+    }
+
+    private void refuseAndAnswer(int batch, int times) {
+        for (int n = 0; n < times; n++) {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            order.onRefused(new RetryOrder.Try(batch, nowNanos, CompletableFuture.completedFuture(nowNanos)), nowNanos);
+        }
     }
 
     /** The gateway sees what it sees of a producer that has given the first batch up. */
