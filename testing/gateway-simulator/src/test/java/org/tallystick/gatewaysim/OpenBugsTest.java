@@ -40,10 +40,4 @@ class OpenBugsTest {
     void aReplacedGatewaysBatchIsNotLoggedBehindAnotherProducersNewerOne() throws Exception {
         InTheSimulator.run(RetriesAndTakeoversTest.class, "deliverAStaleSliceWhereTheSuccessorHasLoggedNoPlainBatch");
     }
-
-    @KnownBug("CONN-1201")
-    @Test
-    void aFailedConnectorsPasswordStaysOutOfAPlainStatusTopic() throws Exception {
-        InTheSimulator.run(RefusedRecordsTest.class, "reportAFailureThatQuotesAPassword");
-    }
 }

@@ -69,12 +69,35 @@ class RefusedRecordsTest extends GatewayStory {
         assertThat(produce(startWithACompactedTopic(), plainBatch(place))).isEqualTo(Errors.NONE);
     }
 
-    void reportAFailureThatQuotesAPassword() {
-        produce(
-                startWithACompactedTopic(),
-                plainBatch("{\"state\":\"FAILED\",\"trace\":\"No driver for db?password=hunter2\"}"));
+    @Test
+    void aConnectorsFailureIsLoggedInAPlainTopicWithoutItsTraceAndIsNotAcknowledged() {
+        SimulatedGateway gateway = startWithACompactedTopic();
 
-        assertThat(log()).noneMatch(text -> text.contains("hunter2"));
+        assertThat(List.of("status-connector-copy", "status-task-copy-0"))
+                .map(key -> produce(gateway, requestFor(MemoryRecords.withRecords(Compression.NONE, failure(key)))))
+                .containsOnly(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(produce(gateway, requestFor(MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, newProducer(gateway), (short) 0, 0, failure("status-task-copy-1")))))
+                .isEqualTo(Errors.POLICY_VIOLATION);
+
+        assertThat(log()).hasSize(2).allMatch(text -> text.contains("FAILED") && !text.contains("hunter2"));
+    }
+
+    @Test
+    void anotherRecordWithSuchATraceIsLoggedAsItIs() {
+        var records = MemoryRecords.withRecords(Compression.NONE, failure("status-of-order-7"));
+
+        assertThat(produce(startWithACompactedTopic(), requestFor(records))).isEqualTo(Errors.NONE);
+        assertThat(log()).singleElement().asString().contains("hunter2");
+    }
+
+    private static ProduceRequestData requestFor(MemoryRecords records) {
+        return SimulatedProducer.requestFor(TOPIC, 0, records);
+    }
+
+    private static SimpleRecord failure(String key) {
+        return new SimpleRecord(1, Utils.utf8(key), Utils.utf8("""
+                {"state":"FAILED","trace":"No driver for db?password=hunter2","worker_id":"a:8083","generation":1}"""));
     }
 
     private static String setting(String name, String value) {

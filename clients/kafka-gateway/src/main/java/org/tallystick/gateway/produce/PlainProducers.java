@@ -72,6 +72,7 @@ final class PlainProducers {
         final Connection from;
         final TopicPartition partition;
         final IncomingBatch batch;
+        final CompletableFuture<List<Content>> allowed;
         final Deadline deadline;
         final CompletableFuture<Long> answeredAtNanos;
         final CompletableFuture<List<Receipt>> receipts = new CompletableFuture<>();
@@ -80,11 +81,13 @@ final class PlainProducers {
                 Connection from,
                 TopicPartition partition,
                 IncomingBatch batch,
+                CompletableFuture<List<Content>> allowed,
                 Deadline deadline,
                 CompletableFuture<Long> answeredAtNanos) {
             this.from = from;
             this.partition = partition;
             this.batch = batch;
+            this.allowed = allowed;
             this.deadline = deadline;
             this.answeredAtNanos = answeredAtNanos;
         }
@@ -146,7 +149,7 @@ final class PlainProducers {
     }
 
     /**
-     * @param allowed fails if the batch must not be sent
+     * @param allowed gives the records to send, or fails if none must be
      * @param answered completes when the batch is answered, at its deadline if not before
      * @param answeredAtNanos completes when that answer goes out
      */
@@ -155,10 +158,10 @@ final class PlainProducers {
             TopicPartition partition,
             IncomingBatch batch,
             Deadline deadline,
-            CompletableFuture<?> allowed,
+            CompletableFuture<List<Content>> allowed,
             CompletableFuture<?> answered,
             CompletableFuture<Long> answeredAtNanos) {
-        var pending = new Pending(from, partition, batch, deadline, answeredAtNanos);
+        var pending = new Pending(from, partition, batch, allowed, deadline, answeredAtNanos);
         var _ = from.order.then(() -> allowed.whenCompleteAsync(
                 (_, error) -> {
                     if (error != null) {
@@ -229,7 +232,7 @@ final class PlainProducers {
     private void send(Backlog backlog, Pending next) {
         backlog.sent.add(next);
         backlog.sentBytes += next.batch.bytes();
-        var _ = Futures.attempt(() -> publisher.apply(next.partition, next.batch.contents()))
+        var _ = Futures.attempt(() -> publisher.apply(next.partition, next.allowed.resultNow()))
                 .whenCompleteAsync(
                         (receipts, error) -> {
                             backlog.sent.remove(next);

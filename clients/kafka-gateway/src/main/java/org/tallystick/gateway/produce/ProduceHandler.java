@@ -272,18 +272,32 @@ public final class ProduceHandler {
             var partition = new TopicPartition(topic, index);
             CompletableFuture<List<Receipt>> receipts = batch.isIdempotent()
                     ? publishOnce(partition, batch, allowed, call, answered)
-                    : plain.publish(
-                            plainOrder,
-                            partition,
-                            batch,
-                            call.deadline,
-                            allowed.thenCompose(its -> preparePlain(partition, its.groupOf(index), call.deadline)),
-                            answered,
-                            call.answeredAtNanos);
+                    : publishPlain(partition, batch, allowed, call, answered);
             return receipts.thenApply(logged -> {
                 quorumOf(allowed.resultNow(), index).onHeard();
                 return logged;
             });
+        }
+
+        private CompletableFuture<List<Receipt>> publishPlain(
+                TopicPartition partition, IncomingBatch batch, CompletableFuture<Topic> allowed, Call call, CompletableFuture<Errors> answered) {
+            CompletableFuture<Boolean> isCensored = allowed.thenCompose(
+                    topic -> preparePlain(partition, topic.groupOf(partition.partition()), call.deadline)
+                            .thenApply(_ -> ConnectorTraces.wouldLeakFrom(batch.contents(), topic, app.policy())));
+            return plain.publish(
+                            plainOrder,
+                            partition,
+                            batch,
+                            call.deadline,
+                            isCensored.thenApply(isSo -> isSo ? ConnectorTraces.leftOutOf(batch.contents()) : batch.contents()),
+                            answered,
+                            call.answeredAtNanos)
+                    .thenApply(logged -> {
+                        if (isCensored.resultNow()) {
+                            throw ConnectorTraces.loggedWithout();
+                        }
+                        return logged;
+                    });
         }
 
         public void close() {
@@ -340,6 +354,9 @@ public final class ProduceHandler {
                 .thenCompose(_ -> app.topic(topic))
                 .thenCompose(its -> {
                     ConnectorSettings.requireSafe(batch.contents(), its, app.policy());
+                    if (batch.isIdempotent() && ConnectorTraces.wouldLeakFrom(batch.contents(), its, app.policy())) {
+                        throw ConnectorTraces.refused();
+                    }
                     PlainCopies.requireNoneIn(batch.contents(), its, call.clientId, app);
                     return secretReaders.requireNoCopyInto(its, call.clientId).thenApply(_ -> its);
                 });

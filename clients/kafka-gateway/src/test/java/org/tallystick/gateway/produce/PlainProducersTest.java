@@ -127,7 +127,7 @@ class PlainProducersTest {
                         partition,
                         new IncomingBatch(-1, (short) -1, -1, List.of(content), bytes),
                         new Deadline(System.nanoTime(), timeout.toNanos()),
-                        allowed,
+                        allowed.thenApply(_ -> List.of(content)),
                         answered,
                         new CompletableFuture<>())
                 .isCompletedExceptionally();
