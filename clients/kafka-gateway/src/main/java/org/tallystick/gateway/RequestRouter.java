@@ -248,7 +248,15 @@ final class RequestRouter implements RequestHandler {
         return shared.newTopics
                 .createMissing(request, memory.user())
                 .thenCompose(_ -> shown.metadata(shared.app, request, isConfirmed))
+                .thenApply(answer -> isAiokafkasFirst(request) && shown.brokers().size() <= peers.others().size()
+                        ? ClusterMetadata.withoutLeaders(answer)
+                        : answer)
                 .thenApply(this::inTheClientsOrder);
+    }
+
+    /** P8: aiokafka cannot start if that answer lists a gateway that is down. It keeps the list for minutes, unless it finds no leader there. */
+    private static boolean isAiokafkasFirst(AbstractRequest request) {
+        return request instanceof MetadataRequest && request.version() == 0;
     }
 
     /** P2: the client would go on placing keys by an old count for minutes. It asks again when its connection ends. */
@@ -268,10 +276,7 @@ final class RequestRouter implements RequestHandler {
     }
 
     private CompletableFuture<ClusterMetadata> clusterFor(ClientSoftware software, AbstractRequest request) {
-        // P8: aiokafka's first request has version 0. It cannot start if that lists a gateway that is down, and may
-        // keep the list.
-        boolean isAiokafkasFirst = request instanceof MetadataRequest && request.version() == 0;
-        CompletableFuture<Address> located = isAiokafkasFirst
+        CompletableFuture<Address> located = isAiokafkasFirst(request)
                 ? peers.whenTheUnlistedAreProbed().thenCompose(_ -> shared.claim.locate())
                 : shared.claim.locate();
         return located.thenApply(holder -> ClusterMetadata.shownTo(

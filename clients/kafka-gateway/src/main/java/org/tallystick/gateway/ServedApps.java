@@ -138,7 +138,10 @@ public final class ServedApps implements RequestHandler.Source {
 
     @Override
     public boolean isStranded(ClientProfile profile) {
-        GatewayApp app = sharedBy(profile).app();
+        return isStranded(sharedBy(profile).app());
+    }
+
+    private static boolean isStranded(GatewayApp app) {
         return app.topics().isStranded() && !app.revoked().isDone();
     }
 
@@ -156,7 +159,8 @@ public final class ServedApps implements RequestHandler.Source {
         if (apps.values().stream().anyMatch(shared -> shared.claim().isValid())) {
             return GatewayStanding.SERVING;
         }
-        return apps.values().stream().anyMatch(shared -> shared.claim().hasLapsed())
+        boolean isStranded = !apps.isEmpty() && apps.values().stream().allMatch(shared -> isStranded(shared.app()));
+        return isStranded || apps.values().stream().anyMatch(shared -> shared.claim().hasLapsed())
                 ? GatewayStanding.CUT_OFF
                 : GatewayStanding.IDLE;
     }

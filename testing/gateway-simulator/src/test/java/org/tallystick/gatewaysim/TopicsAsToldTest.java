@@ -1,5 +1,9 @@
 package org.tallystick.gatewaysim;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.tallystick.ledger.roster.Address;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -235,16 +239,49 @@ class TopicsAsToldTest extends GatewayStory {
         assertThat(brokersIn(askAsAiokafkaDoesFirst(holder))).hasSize(2);
     }
 
-    /** Its producer asks again only for a topic that the first answer lacks. */
+    /** That one fails every handshake. */
+    @Test
+    void andNotAStandbyThatHasReachedNoMember() {
+        SimulatedGateway holder = startGateway(0);
+        Address address = simulation.addresses.get(1);
+        simulation.startGateway(address);
+        SimulatedGateway standby = Objects.requireNonNull(simulation.gatewayAt(address));
+        standby.cutOff();
+        pass(Duration.ofSeconds(30));
+
+        assertThat(brokersIn(askAsAiokafkaDoesFirst(holder))).containsExactly(holder.toString());
+        assertThat(brokersIn(askForAllTopics(holder))).containsExactly(holder.toString());
+
+        standby.isCutOff = false;
+        pass(Duration.ofSeconds(45));
+
+        assertThat(brokersIn(askAsAiokafkaDoesFirst(holder))).hasSize(2);
+    }
+
+    /** It then asks again before it sends or fetches, and hears of all gateways. */
+    @Test
+    void aFirstAnswerThatLeavesAGatewayOutNamesNoLeader() {
+        SimulatedGateway holder = startGateway(0);
+        createTopic(holder, 2, Duration.ofDays(1));
+        assertThat(told(askAsAiokafkaDoesFirst(holder)).partitions())
+                .map(MetadataResponsePartition::leaderId)
+                .containsExactly(-1, -1);
+
+        IntStream.range(1, simulation.addresses.size()).forEach(this::startGateway);
+
+        assertThat(told(askAsAiokafkaDoesFirst(holder)).partitions())
+                .map(MetadataResponsePartition::leaderId)
+                .containsExactly(0, 0);
+    }
+
+    /** Its producer does not ask again before its first send, and by then the holder may have died. */
     void startAiokafkaWhileTheStandbyIsDown() {
         SimulatedGateway holder = startGateway(0);
         createTopic(holder, 1, Duration.ofDays(1));
 
         MetadataResponseData first = await(askAsAiokafkaDoesFirst(holder));
 
-        assertThat(first.brokers().size() > 1 || first.topics().find(TOPIC) == null)
-                .as("it learns of the standby")
-                .isTrue();
+        assertThat(first.brokers()).as("it learns of the standby").hasSizeGreaterThan(1);
     }
 
     private static CompletableFuture<ApiMessage> askAsAiokafkaDoesFirst(SimulatedGateway gateway) {

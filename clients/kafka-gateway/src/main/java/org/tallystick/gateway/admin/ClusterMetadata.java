@@ -131,6 +131,16 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
                         .toList());
     }
 
+    /** The client learns the topics and their partitions, and asks again before it uses one. */
+    public static MetadataResponseData withoutLeaders(MetadataResponseData answer) {
+        answer.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .forEach(partition -> partition
+                        .setLeaderId(Node.noNode().id())
+                        .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()));
+        return answer;
+    }
+
     private MetadataResponseData answerWith(GatewayApp app, List<MetadataResponseTopic> topics) {
         return new MetadataResponseData()
                 .setClusterId(idOf(app))

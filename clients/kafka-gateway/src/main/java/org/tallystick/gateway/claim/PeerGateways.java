@@ -29,7 +29,7 @@ public final class PeerGateways {
         SERVING("is running, and serves an app"),
         /** It answers probes, and holds no claim. */
         IDLE("is running"),
-        /** It answers probes, but its claims have lapsed. */
+        /** It answers probes, but its claims have lapsed, or it has yet to reach a member. */
         CUT_OFF("reaches no quorum"),
         /** Probes do not reach it, but it has answered a question through the exchange. */
         UNREACHABLE("runs, but this gateway cannot connect to it"),

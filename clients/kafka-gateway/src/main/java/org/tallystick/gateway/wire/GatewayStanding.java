@@ -8,7 +8,7 @@ public enum GatewayStanding {
     SERVING('S'),
     /** It holds no claim, so it does not know whether it reaches the exchange. */
     IDLE('I'),
-    /** It holds claims, and no quorum confirms any of them. */
+    /** It holds claims, and no quorum confirms any of them. Or it has long tried in vain to reach its first member. */
     CUT_OFF('C');
 
     final byte code;
