@@ -248,7 +248,8 @@ final class RequestRouter implements RequestHandler {
         return shared.newTopics
                 .createMissing(request, memory.user())
                 .thenCompose(_ -> shown.metadata(shared.app, request, isConfirmed))
-                .thenApply(answer -> isAiokafkasFirst(request) && shown.brokers().size() <= peers.others().size()
+                .thenApply(answer -> isAiokafkasFirst(request)
+                                && shown.brokers().size() <= peers.others().size()
                         ? ClusterMetadata.withoutLeaders(answer)
                         : answer)
                 .thenApply(this::inTheClientsOrder);
@@ -298,7 +299,9 @@ final class RequestRouter implements RequestHandler {
         boolean keepsTheList = request instanceof MetadataRequest metadata
                 && (metadata.version() == METADATA_VERSION_OF_AIOKAFKA
                         || (!metadata.isAllTopics() && !metadata.data().topics().isEmpty()));
-        return keepsTheList && !(software == ClientSoftware.JAVA && peers.isAnyWell()) ? peers.others() : peers.listed();
+        return keepsTheList && !(software == ClientSoftware.JAVA && peers.isAnyWell())
+                ? peers.others()
+                : peers.listed();
     }
 
     /**

@@ -160,7 +160,9 @@ public final class ServedApps implements RequestHandler.Source {
             return GatewayStanding.SERVING;
         }
         boolean isStranded = !apps.isEmpty() && apps.values().stream().allMatch(shared -> isStranded(shared.app()));
-        return isStranded || apps.values().stream().anyMatch(shared -> shared.claim().hasLapsed())
+        return isStranded
+                        || apps.values().stream()
+                                .anyMatch(shared -> shared.claim().hasLapsed())
                 ? GatewayStanding.CUT_OFF
                 : GatewayStanding.IDLE;
     }

@@ -76,8 +76,10 @@ class RefusedRecordsTest extends GatewayStory {
         assertThat(List.of("status-connector-copy", "status-task-copy-0"))
                 .map(key -> produce(gateway, requestFor(MemoryRecords.withRecords(Compression.NONE, failure(key)))))
                 .containsOnly(Errors.UNKNOWN_SERVER_ERROR);
-        assertThat(produce(gateway, requestFor(MemoryRecords.withIdempotentRecords(
-                        Compression.NONE, newProducer(gateway), (short) 0, 0, failure("status-task-copy-1")))))
+        assertThat(produce(
+                        gateway,
+                        requestFor(MemoryRecords.withIdempotentRecords(
+                                Compression.NONE, newProducer(gateway), (short) 0, 0, failure("status-task-copy-1")))))
                 .isEqualTo(Errors.POLICY_VIOLATION);
 
         assertThat(log()).hasSize(2).allMatch(text -> text.contains("FAILED") && !text.contains("hunter2"));

@@ -1,15 +1,13 @@
 package org.tallystick.gatewaysim;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
-import org.tallystick.ledger.roster.Address;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -18,6 +16,7 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -26,6 +25,7 @@ import org.tallystick.client.Register;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.roster.Address;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.World;
 

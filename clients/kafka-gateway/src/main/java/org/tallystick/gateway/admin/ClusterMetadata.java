@@ -135,9 +135,8 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
     public static MetadataResponseData withoutLeaders(MetadataResponseData answer) {
         answer.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
-                .forEach(partition -> partition
-                        .setLeaderId(Node.noNode().id())
-                        .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()));
+                .forEach(partition ->
+                        partition.setLeaderId(Node.noNode().id()).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code()));
         return answer;
     }
 

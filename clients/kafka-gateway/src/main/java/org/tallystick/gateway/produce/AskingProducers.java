@@ -31,14 +31,14 @@ final class AskingProducers {
     CompletableFuture<Void> onTaken(long producerId, boolean hasAskedThere, long nowMillis) {
         long key = markOf(producerId);
         byte[] mark = store.mark(key);
-        boolean isDue =
-                mark == null ? hasAskedThere : Math.abs(nowMillis - new ByteReader(mark).i64()) > renewalMillis;
+        boolean isDue = mark == null ? hasAskedThere : Math.abs(nowMillis - new ByteReader(mark).i64()) > renewalMillis;
         return isDue
                 ? store.setMarkIfPossible(key, new ByteWriter().i64(nowMillis).toArray())
                 : CompletableFuture.completedFuture(null);
     }
 
     private static long markOf(long producerId) {
-        return Records.hashOf(new ByteWriter().string("asks").i64(producerId).toArray()).a();
+        return Records.hashOf(new ByteWriter().string("asks").i64(producerId).toArray())
+                .a();
     }
 }

@@ -1,17 +1,17 @@
 package org.tallystick.gateway.produce;
 
-import org.apache.kafka.common.errors.PolicyViolationException;
-import org.tallystick.ledger.governance.Topic;
-import org.tallystick.gateway.wire.TopicPolicy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.utils.Utils;
 import org.tallystick.client.model.Content;
+import org.tallystick.gateway.wire.TopicPolicy;
+import org.tallystick.ledger.governance.Topic;
 
 /**
  * Connect and MirrorMaker publish a failed connector's trace, which can quote its passwords. Without that record the connector would be
@@ -19,15 +19,19 @@ import org.tallystick.client.model.Content;
  */
 final class ConnectorTraces {
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final List<byte[]> KEY_OPENINGS = List.of(Utils.utf8("status-connector-"), Utils.utf8("status-task-"));
-    private static final String REASON = "A connector's trace can quote passwords, and every member can read this plain topic."
-            + " Give status.storage.topic a new name that ends in .connect-status, or list the topic in the gateway's --plain-topics.";
+    private static final List<byte[]> KEY_OPENINGS =
+            List.of(Utils.utf8("status-connector-"), Utils.utf8("status-task-"));
+    private static final String REASON =
+            "A connector's trace can quote passwords, and every member can read this plain topic."
+                    + " Give status.storage.topic a new name that ends in .connect-status, or list the topic in the gateway's --plain-topics.";
     private static final String NOTICE = "The gateway has left out the trace, which is in the worker's log. " + REASON;
 
     private ConnectorTraces() {}
 
     static boolean wouldLeakFrom(List<Content> records, Topic topic, TopicPolicy policy) {
-        return topic.isCompacted() && policy.keepsSecretsFrom(topic) && records.stream().anyMatch(record -> failureIn(record).isPresent());
+        return topic.isCompacted()
+                && policy.keepsSecretsFrom(topic)
+                && records.stream().anyMatch(record -> failureIn(record).isPresent());
     }
 
     static List<Content> leftOutOf(List<Content> records) {

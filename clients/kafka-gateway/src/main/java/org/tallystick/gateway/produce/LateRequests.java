@@ -33,7 +33,8 @@ final class LateRequests {
             long records,
             long layout,
             @Nullable Long stampMillis,
-            long atMillis, boolean isOfAMarkedProducer) {}
+            long atMillis,
+            boolean isOfAMarkedProducer) {}
 
     /**
      * A request that was taken, and its place among all those of the app.
@@ -64,7 +65,8 @@ final class LateRequests {
         boolean mayBeLate(Arrival next, long listings, UnnamedLibrary library) {
             Taken latest = latestByProducer.get(next.producerId);
             boolean remembersAll = latest != null && latest.firstSerial > Math.max(0, serial - Marks.MAX_MARKS);
-            boolean mayHaveBeenTaken = takenRecords.contains(next.records) || (next.isOfAMarkedProducer && !remembersAll);
+            boolean mayHaveBeenTaken =
+                    takenRecords.contains(next.records) || (next.isOfAMarkedProducer && !remembersAll);
             // P4: a further late try would have other partitions. A client that has heard the refusal and does not ask
             // sends the same. kafkajs always asks.
             boolean mayBeAFurtherTry = mayHaveBeenTaken

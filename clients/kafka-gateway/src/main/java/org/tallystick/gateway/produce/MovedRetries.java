@@ -207,7 +207,8 @@ public final class MovedRetries {
         }
 
         private LateRequests.Arrival arrival() {
-            return new LateRequests.Arrival(producerId, key, deal.layout(), stampMillis, arrivedAtMillis, askingProducers.has(producerId));
+            return new LateRequests.Arrival(
+                    producerId, key, deal.layout(), stampMillis, arrivedAtMillis, askingProducers.has(producerId));
         }
 
         /** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */

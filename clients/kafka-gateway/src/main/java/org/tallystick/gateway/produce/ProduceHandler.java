@@ -280,7 +280,11 @@ public final class ProduceHandler {
         }
 
         private CompletableFuture<List<Receipt>> publishPlain(
-                TopicPartition partition, IncomingBatch batch, CompletableFuture<Topic> allowed, Call call, CompletableFuture<Errors> answered) {
+                TopicPartition partition,
+                IncomingBatch batch,
+                CompletableFuture<Topic> allowed,
+                Call call,
+                CompletableFuture<Errors> answered) {
             CompletableFuture<Boolean> isCensored = allowed.thenCompose(
                     topic -> preparePlain(partition, topic.groupOf(partition.partition()), call.deadline)
                             .thenApply(_ -> ConnectorTraces.wouldLeakFrom(batch.contents(), topic, app.policy())));
@@ -289,7 +293,8 @@ public final class ProduceHandler {
                             partition,
                             batch,
                             call.deadline,
-                            isCensored.thenApply(isSo -> isSo ? ConnectorTraces.leftOutOf(batch.contents()) : batch.contents()),
+                            isCensored.thenApply(
+                                    isSo -> isSo ? ConnectorTraces.leftOutOf(batch.contents()) : batch.contents()),
                             answered,
                             call.answeredAtNanos)
                     .thenApply(logged -> {

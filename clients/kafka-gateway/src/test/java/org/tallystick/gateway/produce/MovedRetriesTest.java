@@ -1,6 +1,5 @@
 package org.tallystick.gateway.produce;
 
-import org.tallystick.gateway.claim.Marks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -21,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.Marks;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;

@@ -1,8 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.errors.InterruptException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -16,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -24,6 +22,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Message;
 
 /** A Java producer at about 1,000 records a second, and a group of two consumers, over a topic of four partitions. */
@@ -132,7 +132,9 @@ final class GroupLoad implements AutoCloseable {
                         acknowledged.get(),
                         timesRead.size(),
                         owners,
-                        consumers.stream().map(one -> List.of(one.getStackTrace())).toList());
+                        consumers.stream()
+                                .map(one -> List.of(one.getStackTrace()))
+                                .toList());
     }
 
     void assertThatAllIsLoggedOnceAndReadByOneOwner() throws ExecutionException, InterruptedException {
