@@ -573,7 +573,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-1103](bug-ops-1103.md) | OPS-1103: without a quorum, commands denied a proposal with no word of doubt |
 | [bug-ops-1104](bug-ops-1104.md) | OPS-1104: `credential list` called a newcomer's credential valid although its name was revoked |
 | [bug-ops-1112](bug-ops-1112.md) | OPS-1112: with `--only-member`, commands went by that member's clock |
-| [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic (open for old topics) |
+| [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic |
 | [bug-gw-1204](bug-gw-1204.md) | GW-1204: an encrypted topic that was named like Connect's did not count as secret |
 | [bug-ops-501](bug-ops-501.md) | OPS-501: `tally status` said that a node with a hung disk votes |
 | [bug-new-status-1](bug-new-status-1.md) | NEW-STATUS-1: a group with nodes that had stepped down was called halted |
@@ -620,6 +620,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-rev-8](bug-rev-8.md) | REV-8: a wiped member that never rejoined could pass the simulator |
 | [bug-rev-9](bug-rev-9.md) | REV-9: five fault tests were eased after they failed |
 | [bug-gw-801](bug-gw-801.md) | GW-801: a group of nodes that was down held up a plain Java producer in the others |
+| [bug-ci-1401](bug-ci-1401.md) | CI-1401: a Java producer stayed with a frozen holder while a third gateway was down |
 | [bug-gw-903](bug-gw-903.md) | GW-903: a Kafka client did not go on while the holding gateway was cut off |
 | [bug-core-802](bug-core-802.md) | An empty node could still be fed a lost branch, because it counted itself (CORE-802) |
 | [bug-core-801](bug-core-801.md) | CORE-801: After one change of an authority key, a second recovery passes off lost messages as kept |

@@ -1,4 +1,4 @@
-# CONN-1201: a failed connector's error put its password in a plain topic (open for old topics)
+# CONN-1201: a failed connector's error put its password in a plain topic
 
 **Found by** a model that tested the fix of [CONN-305](bug-conn-305.md) and had not written it.
 
@@ -8,4 +8,11 @@
 
 **Fix.** A new status topic with a usual name is encrypted, like that for the settings. `PlainCopiesTest` checks that.
 
-**What remains.** An older or otherwise named status topic is still plain. To refuse the record there would leave a failed connector listed as running. To refuse all status records there, so that Connect needs a new topic, has not been tried. `OpenBugsTest` has the marked test.
+**A second fix.** An older or otherwise named status topic is still plain. There `ConnectorTraces` logs the status with a notice in place of its trace. The batch gets `UNKNOWN_SERVER_ERROR`, since only records that are logged as they were sent may be acknowledged. By its source, Connect logs that error and does not retry.
+An idempotent producer's batch is refused instead, since its retries are compared with the log. The frameworks use none for this.
+
+**What else was weighed.** To refuse the record would leave a failed connector listed as running. To refuse all status records would do that to every connector of an upgraded worker.
+
+**Cost.** Such a connector's trace is only in its worker's log, unless the operator lists the topic with `--plain-topics`. Traces that are logged already stay.
+
+**Test.** `RefusedRecordsTest#aConnectorsFailureIsLoggedInAPlainTopicWithoutItsTraceAndIsNotAcknowledged` fails without the fix.

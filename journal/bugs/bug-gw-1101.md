@@ -10,7 +10,10 @@ The standby had only just started, so the holder's probes had probably not yet s
 **Fix.** aiokafka asks first in version 0, and later in version 1. The first answer now waits for a new probe of each gateway that it would leave out, and the later ones list all gateways.
 The first try listed all in both, which caused [GW-1203](bug-gw-1203.md).
 
-**Still open, and marked.** A producer that starts while the standby is really down learns of it only at its next request, after five minutes. A first answer without topics would make it ask at once, but that answer would be false.
+**A second fix.** A producer that started while the standby was really down learnt of it only after five minutes. A first answer that leaves a gateway out now names no leaders. The client then asks again before its first send, and hears of all.
+That costs one more question. `TopicsAsToldTest#aFirstAnswerThatLeavesAGatewayOutNamesNoLeader` fails without it, and aiokafka's own producer followed a takeover on real processes.
+
+**Still open, and marked.** A producer that has yet to send keeps no connection and asks nothing for five minutes. It knows only the first answer, which cannot list a gateway that is down without [GW-1203](bug-gw-1203.md).
 
 **Test.** `TopicsAsToldTest#aiokafkaIsToldOfItToo` failed without the fix. The test that found the bug is unchanged.
 

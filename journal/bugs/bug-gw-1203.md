@@ -1,4 +1,4 @@
-# Half of aiokafka's clients cannot start while the standby is down (GW-1203) (partly open)
+# Half of aiokafka's clients cannot start while the standby is down (GW-1203)
 
 **Who found it.** A model that tested the fixes of GW-1101 and CONN-402 and had not written them.
 
@@ -14,4 +14,6 @@
 
 **Test.** `TopicsAsToldTest#butItsFirstAnswerHasJustThoseThatRunAtThatMoment`.
 
-**Still open, with no test.** A standby that runs and has reached no member is still listed, and 6 of 16 clients failed on 3d3a36b6f. It could say so in its answers to probes, and be left out.
+**A second fix.** A standby that ran and had reached no member was still listed, and 6 of 16 clients failed on 3d3a36b6f. It now answers probes as one that is cut off, which older gateways understand too, and is left out.
+`TopicsAsToldTest#andNotAStandbyThatHasReachedNoMember` fails without that. On real processes, 36 of 36 clients of aiokafka and kafka-python then started.
+A gateway with several users tries the members only at its first login. So it is listed until about 17 s after that.

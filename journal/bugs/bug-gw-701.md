@@ -23,4 +23,8 @@ The order is the connection's, so a timeout or a broken connection ends it, [as 
 
 **Tests.** `OneGroupDownTest#aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown` fails without the fix, and `RetryOrderTest` has the rules. While it was marked, that test also demanded that nothing be retried, which contradicts the other test of its class. It now demands instead that the healthy partition be served throughout, also under load.
 
-**What is left.** No request says that a batch was given up. So a slow request or a long pause between tries looks the same as that, and `RetryOrderTest` has a marked test. To wait longer was tried, and was [GW-1201](bug-gw-1201.md). Never to refuse was tried too, and stopped the healthy groups.
+**A second fix.** The 400 ms now decide alone only for a client that has yet to retry anything. `RetryOrder` counts each batch's tries. A new batch waits through three refusals, which together outlast the client's longest default pause, so a batch that the client still holds comes first however slow the line is.
+It waits through fewer if the client is not known to try that often, so it is never refused at its last try. `RetryOrderTest#onceTheClientHasRetriedASlowBatchThatCrossesARefusalDoesNotOvertake` fails without that. After a batch has really been given up, the next waits for up to 2 s more.
+
+**What is left.** No request says that a batch was given up. So a slow request that crosses the very first refusal looks like the next send of a producer without retries, and `RetryOrderTest` has a marked test. A pause of over a second between tries can look like giving up too.
+To wait longer was tried, and was [GW-1201](bug-gw-1201.md). Never to refuse was tried too, and stopped the healthy groups. A broker for each group would end it, and has not been tried.

@@ -8,6 +8,10 @@
 
 **Cost.** A client may try a gateway that is down. A Java producer can still try a frozen holder several times before it asks another, since no gateway can reach it then. The guide gives the setting against that.
 
+That made the loop far likelier with three gateways, which was [CI-1401](bug-ci-1401.md). Java's clients now hear of a gateway that is down only while no other is well.
+
+**Why the rest stays open.** By the client's source, a producer in that loop sends no byte to any gateway that runs. It would ask one to which it had a connection, but it connects only to leaders, and to one broker at a time for its questions. So only another process that kills the frozen one helps.
+
 **Test.** `TopicsAsToldTest.aStandbyThatHasLongBeenFrozenIsListedForProducersAndNotForAdminClients`.
 
 What is left has a marked test in `GatewayHandoverTest`.

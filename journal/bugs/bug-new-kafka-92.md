@@ -28,6 +28,12 @@ To refuse the first would hold up every such producer that connects anew, and to
 **A third fix.** A model that checked the argument saw that it compared kafkajs with aiokafka. The gateway now [tells those apart](bug-new-kafka-30.md) whatever their client IDs, and refuses kafkajs's repeated records until it has asked for the partitions there. `MovedRetriesTest#norAreTwoThatWentToTheSamePartition` fails without that.
 An untested library that looks like kafkajs, and asks on another connection, cannot begin a connection with a repeated record. Its first other record ends that.
 
-What is left is a late question between two late tries, which is marked, and a late try at a gateway that never saw the retry or has forgotten it. That one sees a new producer's first request.
+**A fourth fix.** A late try still passed at a gateway that had never seen the retry, or had forgotten it. The first idea was to store the hashes of each producer's last few requests, which a few more sends would defeat.
+Instead `AskingProducers` marks each kafkajs producer that has had records taken. A gateway that does not remember all of a marked producer's requests treats any of its records as if they had been taken before.
+To treat every producer so would need no mark, but would shut out a library that looks like kafkajs and asks on another connection. So a producer is marked only once it has asked where it sends.
+`MovedRetriesTest#norAreThoseThatReachTheNextGateway` and `orOneThatHasForgottenTheRetry` fail without that.
+It costs a mark for each producer, which is written every five minutes. A producer that connects anew without asking takes one more try at such a gateway.
+
+What is left is a late try behind a late question for the partitions, which is marked. The producer also has no mark if it has been silent for over ten minutes, or if its app has used half of its room for marks.
 
 **Why it stays open.** [No gateway can tell the two cases apart](../what-kafkajs-does-not-say.md).

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,13 +25,16 @@ import org.tallystick.gateway.wire.Users;
 @SuppressWarnings("NullAway.Init")
 @Tag("split")
 class LibrariesThroughFaultsTest {
+    /** Twice what the slowest step usually takes. A slower client's log is printed. */
+    private static final long SUSPICIOUS_MILLIS = 120_000;
+
     private enum Fault {
         KILLED,
         FROZEN,
         CUT_OFF
     }
 
-    private final List<TallyProcess> scripts = new ArrayList<>();
+    private final Map<String, TallyProcess> scripts = new LinkedHashMap<>();
     private GatewayRig rig;
     private Site holder;
     private Site standby;
@@ -99,7 +102,7 @@ class LibrariesThroughFaultsTest {
                 var _ = holder;
                 var _ = standby;
                 var _ = java) {
-            scripts.forEach(TallyProcess::close);
+            scripts.values().forEach(TallyProcess::close);
         }
     }
 
@@ -163,13 +166,15 @@ class LibrariesThroughFaultsTest {
                 .resolve("testing/acceptance/src/test/resources/kafka/echo.py")
                 .toString();
         for (String library : List.of("librdkafka", "kafka-python", "aiokafka")) {
-            scripts.add(TallyProcess.start(
-                    rig.folder,
-                    Map.of(),
-                    Stream.concat(Stream.of(python, script, library), arguments())
-                            .toList()));
+            scripts.put(
+                    library,
+                    TallyProcess.start(
+                            rig.folder,
+                            Map.of(),
+                            Stream.concat(Stream.of(python, script, library), arguments())
+                                    .toList()));
         }
-        scripts.add(rig.kafkajs("echo.js", arguments().toArray(String[]::new)));
+        scripts.put("kafkajs", rig.kafkajs("echo.js", arguments().toArray(String[]::new)));
         goOn("with two gateways");
     }
 
@@ -206,7 +211,14 @@ class LibrariesThroughFaultsTest {
         long beganAtMillis = System.currentTimeMillis();
         Files.writeString(rig.folder.resolve("step"), step);
         Objects.requireNonNull(java).await(step);
-        scripts.forEach(script -> script.awaitOutput("read " + step));
-        System.out.println(step + ": all went on within " + (System.currentTimeMillis() - beganAtMillis) + " ms");
+        System.out.printf("%s: Java went on within %d ms%n", step, System.currentTimeMillis() - beganAtMillis);
+        scripts.forEach((library, script) -> {
+            script.awaitOutput("read " + step);
+            long millis = System.currentTimeMillis() - beganAtMillis;
+            System.out.printf("%s: %s went on within %d ms%n", step, library, millis);
+            if (millis > SUSPICIOUS_MILLIS) {
+                System.out.println(script.errorOutput());
+            }
+        });
     }
 }
