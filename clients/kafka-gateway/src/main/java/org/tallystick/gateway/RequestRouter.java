@@ -152,6 +152,7 @@ final class RequestRouter implements RequestHandler {
             case FetchRequest fetch ->
                 fetchHandler
                         .answer(fetch, software)
+                        .thenApply(shared.coordinator::noteServed)
                         .thenCompose(answer -> shared.produce.secretReaders().note(answer, clientId))
                         .thenCombine(
                                 firstReads.onFetch(client, connection.number(), software, fetch.data()),

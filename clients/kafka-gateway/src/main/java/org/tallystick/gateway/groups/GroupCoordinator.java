@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import org.apache.kafka.common.message.FetchResponseData;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -181,6 +182,12 @@ public final class GroupCoordinator {
                 ? CompletableFuture.failedFuture(Errors.NOT_CONTROLLER.exception())
                 : OffsetStore.forConsumers(
                         claim.confirmed().thenComposeAsync(_ -> movedGroups.noteMover(clientId, clusters), thread));
+    }
+
+    /** Returns that answer. Call it before the answer is written, since a commit of its records may follow at once. */
+    public FetchResponseData noteServed(FetchResponseData answer) {
+        offsetStore.onServed(answer);
+        return answer;
     }
 
     public FirstReads firstReads() {

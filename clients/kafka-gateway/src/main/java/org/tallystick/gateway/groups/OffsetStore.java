@@ -1,5 +1,7 @@
 package org.tallystick.gateway.groups;
 
+import org.apache.kafka.common.message.FetchResponseData;
+import java.util.OptionalInt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,10 +59,7 @@ final class OffsetStore {
     private final List<TableWriter> tables;
     private final LastRecoveries recoveries;
     private final CheckedRecoveries checked = new CheckedRecoveries();
-
-    /** The connections that have committed an offset which the log has reached since. */
-    private final CheckedRecoveries withinTheLog = new CheckedRecoveries();
-
+    private final BareOffsets bareOffsets;
     private final DeletedTopics deleted;
     private final SharedGroups sharedGroups;
 
@@ -72,6 +71,7 @@ final class OffsetStore {
         this.app = app;
         this.thread = thread;
         this.recoveries = app.recoveries();
+        this.bareOffsets = new BareOffsets(app);
         this.deleted = new DeletedTopics(app);
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))
@@ -202,7 +202,7 @@ final class OffsetStore {
         boolean isByAMember = request.generationIdOrMemberEpoch() >= 0;
         var lastRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         CompletableFuture<GroupTable> table = tableOf(group).read();
-        Set<TopicPartition> beyondTheEnd = ConcurrentHashMap.newKeySet();
+        var earlierRecoveries = new ConcurrentHashMap<TopicPartition, Integer>();
         var setBacks = new ConcurrentHashMap<TopicPartition, Long>();
         CompletableFuture<?> ready = Futures.forEach(
                         commits.entrySet(),
@@ -211,7 +211,7 @@ final class OffsetStore {
                                 .thenCompose(last -> {
                                     lastRecoveries.put(commit.getKey(), last.number());
                                     return CompletableFuture.allOf(
-                                            lookAtTheEnd(group, commit, caller, last, beyondTheEnd),
+                                            earlierRecoveryOf(request, commit, caller, table, last).thenAccept(earlier -> earlier.ifPresent(number -> earlierRecoveries.put(commit.getKey(), number))),
                                             isByAMember
                                                     ? table.thenCompose(stored ->
                                                             lookForALoss(group, commit, caller, stored, last, setBacks))
@@ -222,8 +222,9 @@ final class OffsetStore {
                         : CompletableFuture.runAsync(onLoss, thread));
         TableWriter.FactSource facts = (partition, stored, isSameOffset) -> {
             int last = lastRecoveries.getOrDefault(partition, CommitFacts.UNKNOWN_RECOVERY);
-            if (setBacks.isEmpty() && beyondTheEnd.contains(partition)) {
-                return new CommitFacts(last - 1, stored.firstPartitionCount(), false);
+            Integer earlier = earlierRecoveries.get(partition);
+            if (setBacks.isEmpty() && earlier != null) {
+                return new CommitFacts(earlier, stored.firstPartitionCount(), false);
             }
             Commit commit = setBacks.isEmpty() ? commits.get(partition) : null;
             int epoch = commit == null ? CommitFacts.UNKNOWN_RECOVERY : commit.leaderEpoch();
@@ -251,32 +252,33 @@ final class OffsetStore {
                 });
     }
 
-    /** An app can keep a bare offset from before a loss, even across a rebalance. One that the log has not reached is of an earlier log. */
-    private CompletableFuture<Void> lookAtTheEnd(
-            String group,
+    /** Any thread may call it. */
+    void onServed(FetchResponseData answer) {
+        bareOffsets.onServed(answer);
+    }
+
+    /** See {@link BareOffsets}. */
+    private CompletableFuture<OptionalInt> earlierRecoveryOf(
+            OffsetCommitRequestData request,
             Map.Entry<TopicPartition, Commit> commit,
             Caller caller,
-            LastRecoveries.Last last,
-            Set<TopicPartition> beyondTheEnd) {
+            CompletableFuture<GroupTable> table,
+            LastRecoveries.Last last) {
+        if (last.number() == 0 || commit.getValue().leaderEpoch() >= 0) {
+            return CompletableFuture.completedFuture(OptionalInt.empty());
+        }
+        String group = request.groupId();
         TopicPartition partition = commit.getKey();
         long connection = caller.connection().number();
-        if (last.number() == 0
-                || !last.isConfirmed()
-                || commit.getValue().leaderEpoch() >= 0
-                || withinTheLog.readsLogOf(group, partition, connection, last.number())) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return app.client()
-                .spanOfOffsets(ReceiptTopics.partitionBehind(partition))
-                .thenAccept(span -> {
-                    if (commit.getValue().offset() <= span.end().nextOffset()) {
-                        withinTheLog.onChecked(group, partition, connection, last.number());
-                    } else if (span.possiblyStale()) {
-                        throw KafkaErrors.timedOut();
-                    } else {
-                        beyondTheEnd.add(partition);
-                    }
-                });
+        boolean isByAConsumer = request.generationIdOrMemberEpoch() >= 0
+                || checked.readsLogOf(group, partition, connection, last.number());
+        return table.thenCompose(stored -> bareOffsets.earlierRecoveryOf(
+                group,
+                partition,
+                commit.getValue().offset(),
+                connection,
+                isByAConsumer ? stored.factsOf(group, partition).recovery() : CommitFacts.UNKNOWN_RECOVERY,
+                last));
     }
 
     /** All that a refused commit stores. A group without an offset could not be sent back. */

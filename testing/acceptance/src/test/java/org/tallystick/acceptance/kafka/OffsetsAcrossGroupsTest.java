@@ -377,7 +377,40 @@ class OffsetsAcrossGroupsTest {
 
     @Test
     void norDoesOneBeyondTheEndFromAConsumerThatHasAskedAgain() throws IOException {
-        var partition = new TopicPartition(TOPIC, 0);
+        loseWhatBillingHadRead();
+        askAndCommitTheLostOffset();
+        publish(12);
+
+        assertThat(resumed("billing", 0)).isEqualTo(5);
+    }
+
+    @Test
+    void norOnceTheLogHasGrownPastItUntilTheNewRecordsAreRead() throws IOException {
+        loseWhatBillingHadRead();
+        publish(12);
+        askAndCommitTheLostOffset();
+
+        assertThat(resumed("billing", 0)).isEqualTo(5);
+        readAndCommitTheLostOffset(5);
+        assertThat(resumed("billing", 0)).isEqualTo(10);
+    }
+
+    /** Its client fetches ahead, so it sends what one sends whose app has had five. Another reader makes sure that all are served. */
+    @Test
+    @KnownBug("CONN-1001")
+    void norFromAMemberWhoseAppHasHadOnlyOneOfThem() throws IOException {
+        loseWhatBillingHadRead();
+        publish(12);
+        try (var other = rig.consumer("auto.offset.reset=earliest")) {
+            other.assign(List.of(new TopicPartition(TOPIC, 0)));
+            GatewayRig.poll(other, 17);
+        }
+        readAndCommitTheLostOffset(1);
+
+        assertThat(resumed("billing", 0)).isLessThanOrEqualTo(6);
+    }
+
+    private void loseWhatBillingHadRead() throws IOException {
         createTopicIn(1);
         publish(5);
         BackupsOfGroupOne.backUp(rig);
@@ -385,13 +418,22 @@ class OffsetsAcrossGroupsTest {
         commit("billing", 8);
         BackupsOfGroupOne.restoreAndRecover(rig);
         GatewayRig.until("the gateway knew of the loss", () -> resumed("billing", 0) == 5);
+    }
+
+    private void askAndCommitTheLostOffset() {
+        var partition = new TopicPartition(TOPIC, 0);
         try (var consumer = rig.consumer("group.id=billing", "enable.auto.commit=false")) {
             consumer.committed(Set.of(partition), GatewayRig.PATIENCE);
             consumer.commitSync(Map.of(partition, new OffsetAndMetadata(10)), GatewayRig.PATIENCE);
         }
-        publish(12);
+    }
 
-        assertThat(resumed("billing", 0)).isEqualTo(5);
+    private void readAndCommitTheLostOffset(int records) {
+        try (var consumer = rig.consumer("group.id=billing", "enable.auto.commit=false", "max.poll.records=1")) {
+            consumer.subscribe(List.of(TOPIC));
+            GatewayRig.poll(consumer, records);
+            consumer.commitSync(Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)), GatewayRig.PATIENCE);
+        }
     }
 
     @Test
