@@ -306,6 +306,11 @@ public final class GroupPositions {
                         .anyMatch(hasPosition);
     }
 
+    /** The topics that its Kafka consumers have begun to read, with or without a commit. */
+    Stream<String> topicsRead() {
+        return committed.topicsReadBy(group);
+    }
+
     /** Where its Kafka consumers are known to read from in a partition without a position. */
     OptionalLong uncommittedStartIn(TopicPartition partition) {
         long noted = numberOf(TableNote.ofRunFrom(group, partition));

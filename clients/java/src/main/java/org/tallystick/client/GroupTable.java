@@ -37,6 +37,7 @@ public final class GroupTable {
     static final int MAX_BYTES = Limits.MIB;
 
     static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
+    static final int MAX_NAME_BYTES = Limits.KIB;
 
     /** Use is dated by the write before it, which may be a day old. So this is a day more than is promised. */
     private static final long LEAST_IDLE_MILLIS = Duration.ofDays(31).toMillis();
@@ -157,6 +158,26 @@ public final class GroupTable {
         return groups;
     }
 
+    /** The {@link #groups}, and those that read without a commit. */
+    public Set<String> groupsWithALag() {
+        Set<String> groups = groups();
+        topicsRead(TableNote.Kind.TOPIC_READ.prefix).forEach(note -> groups.add(note.group()));
+        return groups;
+    }
+
+    Stream<String> topicsReadBy(String group) {
+        return topicsRead(TableNote.Kind.TOPIC_READ.prefixOf(group)).map(TableNote::topic);
+    }
+
+    /** A group that has never committed counts only while it runs, or every throwaway name would fall behind for good. */
+    private Stream<TableNote> topicsRead(String prefix) {
+        return notesIn(rows, prefix).stream()
+                .flatMap(name -> TableNote.topicReadIn(name).stream())
+                .filter(note -> !get(note.group()).byPartition().isEmpty()
+                        || numberOf(TableNote.ofRun(note.group(), note.topic())) > 0
+                        || numberOf(TableNote.ofRunFromARecord(note.group(), note.topic())) > 0);
+    }
+
     public Bookmarks get(String group) {
         return row(group).bookmarks;
     }
@@ -275,7 +296,7 @@ public final class GroupTable {
         if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
             return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
         }
-        for (TableNote.Kind kind : List.of(TableNote.Kind.FIRST_START, TableNote.Kind.RUN)) {
+        for (TableNote.Kind kind : List.of(TableNote.Kind.TOPIC_READ, TableNote.Kind.FIRST_START, TableNote.Kind.RUN)) {
             notesIn(next, kind.prefix).forEach(next::remove);
             if (bytesOf(next) <= MAX_BYTES) {
                 return Optional.of(new GroupTable(next, lostAtMillis, formerWriters));
@@ -386,7 +407,7 @@ public final class GroupTable {
             FormerWriters writers = keys.isEmpty() ? formerWriters : formerWriters.followedBy(keys, in.u64());
             var next = new TreeMap<>(rows);
             for (int count = in.u32(); count > 0; count--) {
-                String group = in.string(Limits.KIB);
+                String group = in.string(MAX_NAME_BYTES);
                 if (in.bool()) {
                     next.put(group, row(group).withChanges(in));
                 } else {

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.util.HashMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,8 @@ public final class LagMeter {
     /** By topic and partition. */
     CompletableFuture<List<GroupLag>> of(String app, String group, GroupPositions positions) {
         Map<String, List<TopicPartition>> byTopic = positions.bookmarks().byPartition().keySet().stream()
-                .collect(Collectors.groupingBy(TopicPartition::topic));
+                .collect(Collectors.groupingBy(TopicPartition::topic, HashMap::new, Collectors.toList()));
+        positions.topicsRead().forEach(topic -> byTopic.putIfAbsent(topic, List.of()));
         return all(byTopic.entrySet().stream().map(topic -> withAdded(topic.getKey(), topic.getValue(), positions)))
                 .thenCompose(each -> all(each.stream()
                         .flatMap(List::stream)
@@ -62,7 +64,8 @@ public final class LagMeter {
                                                         .uncommittedStartIn(other)
                                                         .isPresent())))
                         .toList())
-                .exceptionally(error -> begun);
+                // Every topic has a first partition, whose lag is then shown as unknown.
+                .exceptionally(error -> begun.isEmpty() ? List.of(new TopicPartition(name, 0)) : begun);
     }
 
     private CompletableFuture<GroupLag> in(TopicPartition named, String app, String group, GroupPositions positions) {

@@ -135,7 +135,7 @@ final class LagSurvey {
         }
         boolean isKafkas = IntStream.range(0, GroupTable.COUNT)
                 .anyMatch(index -> register.name.equals(FirstLevelPositions.TABLE_PREFIX + index));
-        return isKafkas ? tableOf(register.app, register.name).join().groups() : Set.of();
+        return isKafkas ? tableOf(register.app, register.name).join().groupsWithALag() : Set.of();
     }
 
     private CompletableFuture<GroupPositions> positionsOf(Name group) {

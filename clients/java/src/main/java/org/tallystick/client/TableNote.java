@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.HexFormat;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -22,6 +24,9 @@ public record TableNote(Kind kind, String group, String topic, String part) {
 
         /** Where a group that is running has begun. If that was at the end, there is one for each partition in which it has yet to commit. */
         RUN('r', 4 * MAX_OF_A_KIND),
+
+        /** The group's members have begun to read the topic. Only these rows have the names in full, so that they can be listed. */
+        TOPIC_READ('t', MAX_OF_A_KIND),
 
         /** The group comes from another Kafka cluster. */
         MOVED_GROUP('m', MAX_OF_A_KIND),
@@ -85,6 +90,18 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         return new TableNote(Kind.RUN, group, topic, "#");
     }
 
+    /** Empty if the names are too long for a row. */
+    public static Optional<TableNote> ofTopicRead(String group, String topic) {
+        return Optional.of(new TableNote(Kind.TOPIC_READ, group, topic, ""))
+                .filter(note -> note.rowName().getBytes(StandardCharsets.UTF_8).length <= GroupTable.MAX_NAME_BYTES);
+    }
+
+    /** The note of {@link #ofTopicRead} that a row of this name holds. */
+    static Optional<TableNote> topicReadIn(String rowName) {
+        String[] parts = rowName.startsWith(Kind.TOPIC_READ.prefix) ? rowName.split(" ", 3) : new String[0];
+        return parts.length == 3 ? ofTopicRead(parts[2], parts[1]) : Optional.empty();
+    }
+
     public static TableNote ofMovedGroup(String group) {
         return new TableNote(Kind.MOVED_GROUP, group, "", "");
     }
@@ -103,7 +120,7 @@ public record TableNote(Kind kind, String group, String topic, String part) {
     }
 
     String rowName() {
-        return kind.prefixOf(group) + hashOf(topic + part);
+        return kind.prefixOf(group) + (kind == Kind.TOPIC_READ ? " " + topic + " " + group : hashOf(topic + part));
     }
 
     private static String hashOf(String name) {

@@ -155,7 +155,7 @@ public final class FirstReads {
     private void owe(Beginning start, Topic topic) {
         String name = start.partition().topic();
         TopicPartition behind = ReceiptTopics.partitionBehind(start.partition());
-
+        TableNote.ofTopicRead(start.group(), name).ifPresent(note -> owed.put(note, 1L));
         if (!start.mayBeAtTheEnd()) {
             owed.put(TableNote.ofRunFromARecord(start.group(), name), 1L);
             owed.put(TableNote.ofStartsAtARecord(start.group(), name), 1L);

@@ -389,7 +389,11 @@ final class OffsetStore {
     }
 
     CompletableFuture<List<String>> names() {
-        return forConsumers(Futures.forEach(tables, TableWriter::groups)
+        return names(GroupTable::groups);
+    }
+
+    private CompletableFuture<List<String>> names(Function<GroupTable, Set<String>> which) {
+        return forConsumers(Futures.forEach(tables, table -> table.groups(which))
                 .thenApply(each -> each.stream().flatMap(Set::stream).toList()));
     }
 
@@ -397,7 +401,7 @@ final class OffsetStore {
     CompletableFuture<Map<String, Long>> lags(int mostGroups) {
         var meter = new LagMeter(app.client(), deleted::unlessDeleted);
         var lags = new ConcurrentHashMap<String, Long>();
-        return names().thenComposeAsync(
+        return names(GroupTable::groupsWithALag).thenComposeAsync(
                         names -> Futures.forEach(
                                 names.stream().sorted().limit(mostGroups).toList(),
                                 name -> tableOf(name)

@@ -519,7 +519,6 @@ class ResumedOffsetsTest {
     }
 
     @Test
-    @KnownBug("OPS-1111")
     void andTheTopicsWithoutOne() throws IOException {
         client.createTopic(ORDERS.topic(), 1).join();
         publish(1);
@@ -528,6 +527,28 @@ class ResumedOffsetsTest {
             GatewayRig.until("it had read", reader::poll);
 
             assertThat(client.lags(Duration.ofHours(1))).hasSize(1);
+        }
+    }
+
+    @Test
+    void onceItHasStoppedOnlyAGroupWithACommitElsewhereKeepsThatLag() throws IOException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        client.createTopic("refunds", 1).join();
+        publish(2);
+        try (var _ = gatewayOf(profile);
+                var throwaway = new UncommittedReader("earliest");
+                var lasting = new UncommittedReader("earliest", Map.of("group.id", "night shift", "client.id", "own"))) {
+            GatewayRig.until("one had read", throwaway::poll);
+            GatewayRig.until("the other had read", lasting::poll);
+            lasting.consumer.commitSync(
+                    Map.of(new org.apache.kafka.common.TopicPartition("refunds", 0), new OffsetAndMetadata(0)));
+        }
+
+        try (var _ = gatewayOf(profile)) {
+            GatewayRig.until("only the lasting group had a lag", () -> client.lags(Duration.ofHours(1)).stream()
+                    .map(lag -> lag.group() + " " + lag.messages().orElse(-1))
+                    .toList()
+                    .equals(List.of("night shift 2", "night shift 0")));
         }
     }
 
