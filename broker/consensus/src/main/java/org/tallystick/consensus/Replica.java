@@ -222,7 +222,7 @@ public final class Replica {
         peerGauges = new PeerGauges(env, heights, peers);
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
-        quotas = new RateQuotas(env, partitions.catalog());
+        quotas = new RateQuotas(env, partitions.catalog(), diskShares);
         relays = new RelaySender(env, waves, lanes);
         requests = new Requests(
                 env,

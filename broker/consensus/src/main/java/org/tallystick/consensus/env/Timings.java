@@ -96,6 +96,12 @@ public final class Timings {
     /** An app may send this much of its rate in a burst. The debts at which leaders and voters step in are multiples of it. */
     public static final long RATE_BURST_MICROS = SECOND;
 
+    /** A register may be written this often, however short of room it is. A gateway's commits and its claim can wait for so long. */
+    public static final long REGISTER_GAP_MICROS = SECOND;
+
+    /** Registers are slowed down for at most this long once they have room again. */
+    public static final long MAX_REGISTER_DEBT_MICROS = 10 * SECOND;
+
     /** A publisher's older process is turned away for this long at most, so that its successor can get a slice in. */
     public static final long GIVE_WAY_MICROS = 10 * SECOND;
 

@@ -76,18 +76,34 @@ public final class DiskShares {
      * An app without a cap must leave them a part of that.
      */
     boolean isOverItsAppsCap(Slice slice) {
-        boolean isRegister = holdings.holdsRegisters(slice.partition());
+        boolean isRegister = holdsRegisters(slice);
         long app = slice.rowKey().name();
         long held = isRegister ? holdings.appRegisterBytes(app) : holdings.appBytes(app);
         if (held == 0 || catalog == null || slice.partition() == Catalog.GOVERNANCE_PARTITION) {
             return false;
         }
-        String member = catalog.roster().memberName(memberOf(slice));
-        boolean isAtItsCap =
-                held >= catalog.rules().bytesOf(member, slice.publisher().app().name());
-        return isRegister
-                ? held / (isAtItsCap ? 1 : LEFT_TO_OTHER_APPS_DIVISOR) >= -excessOfRegisters(memberOf(slice))
-                : isAtItsCap;
+        return isRegister ? registerRoomBytes(slice) <= 0 : isAtItsCap(slice, held);
+    }
+
+    private boolean isAtItsCap(Slice slice, long held) {
+        return catalog != null
+                && held >= catalog.rules().bytesOf(catalog.roster().memberName(memberOf(slice)), slice.publisher().app().name());
+    }
+
+    /** How much its app can add to its registers before it {@link #isOverItsAppsCap}. */
+    long registerRoomBytes(Slice slice) {
+        long held = holdings.appRegisterBytes(slice.rowKey().name());
+        int divisor = isAtItsCap(slice, held) ? 1 : LEFT_TO_OTHER_APPS_DIVISOR;
+        long spare = -excessOfRegisters(memberOf(slice)) - held / divisor;
+        return spare - spare / (divisor + 1);
+    }
+
+    boolean holdsRegisters(Slice slice) {
+        return holdings.holdsRegisters(slice.partition());
+    }
+
+    long registerBytes(int member) {
+        return holdings.registerBytes(member);
     }
 
     boolean isAnyFull() {

@@ -116,6 +116,7 @@ public final class RateQuotas {
         final Account account = new Account();
         final Map<String, Account> apps = new HashMap<>();
         final Map<String, Account> ownRates = new HashMap<>();
+        final RegisterPace registers = new RegisterPace(env, catalog, shares);
         String name = "";
 
         /** False while the agreed rate for an app is not below the member's, so that the member's account says it all. */
@@ -161,13 +162,15 @@ public final class RateQuotas {
 
     private final Environment env;
     private final Catalog catalog;
+    private final DiskShares shares;
     private final Payer[] payers;
     /** After this no debt is deep, which spares a voter the look at each slice. */
     private long anyDeepUntil = Clock.NEVER;
 
-    public RateQuotas(Environment env, Catalog catalog) {
+    public RateQuotas(Environment env, Catalog catalog, DiskShares shares) {
         this.env = env;
         this.catalog = catalog;
+        this.shares = shares;
         payers = new Payer[env.seat().size()];
         Arrays.setAll(payers, _ -> new Payer());
     }
@@ -191,7 +194,7 @@ public final class RateQuotas {
         // What a slice skips may have been refused a moment ago. It would use up the rate, and wait in vain.
         long mostMicros = skipsAhead ? HOME_MICROS / 2 : HOME_MICROS;
         return !isTrueOfEither(slice, account -> account.microsAtThisHome(slice) > mostMicros)
-                && !isOverItsOwnRate(slice, mostMicros);
+                && !isOverItsOwnRate(slice, mostMicros) && payers[slice.member()].registers.admits(slice);
     }
 
     /** Whether to take a slice from a peer, or to propose one, in a partition with this leader. */
@@ -241,6 +244,7 @@ public final class RateQuotas {
                 Slice slice = batch.slice(i);
                 bytesByMember[slice.member()] += slice.sizeBytes();
                 chargeApp(slice, charge);
+                payers[slice.member()].registers.onLogged(slice);
             }
         }
         for (int member = 0; member < payers.length; member++) {
