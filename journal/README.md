@@ -127,6 +127,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [one-way-to-resume](one-way-to-resume.md) | Resuming is a write, and a save replaces only the position that its reader resumed from. | Amends [positions-that-last](positions-that-last.md) |
+| [where-a-group-began](where-a-group-began.md) | No rule can always tell where a Kafka group without a commit began. | Holds |
 | [facts-beside-an-offset](facts-beside-an-offset.md) | A commit stores its recovery, and how many partitions its group began with | |
 | [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
 | [groups-without-a-coordinator](groups-without-a-coordinator.md) | Java subscribers divide a topic through one register, and a member finds its groups by their writes. | Holds |

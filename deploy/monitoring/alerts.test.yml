@@ -546,17 +546,17 @@ tests:
   - name: TallystickRegistersFillingUp fires
     interval: 1m
     input_series:
-      - {series: 'tallystick_shares_registers_percent{member="a",group="0"}', values: 85x60}
+      - {series: 'tallystick_shares_registers_percent{member="a",group="0"}', values: 55x60}
     alert_rule_test:
       - eval_time: 45m
         alertname: TallystickRegistersFillingUp
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The commits of a have nearly filled their allowance.", runbook: "docs/guides/operations.md#tallystickregistersfillingup"}
+            exp_annotations: {summary: "The commits of a have filled over half of their allowance.", runbook: "docs/guides/operations.md#tallystickregistersfillingup"}
   - name: TallystickRegistersFillingUp stays quiet
     interval: 1m
     input_series:
-      - {series: 'tallystick_shares_registers_percent{member="a",group="0"}', values: 75x60}
+      - {series: 'tallystick_shares_registers_percent{member="a",group="0"}', values: 45x60}
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickRegistersFillingUp, exp_alerts: []}
 

@@ -197,11 +197,11 @@ groups:
           runbook: docs/guides/operations.md#tallystickdisksharefillingup
 
       - alert: TallystickRegistersFillingUp
-        expr: tallystick_shares_registers_percent > 80
+        expr: tallystick_shares_registers_percent > 50
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The commits of {{ $labels.member }} have nearly filled their allowance."
+          summary: "The commits of {{ $labels.member }} have filled over half of their allowance."
           runbook: docs/guides/operations.md#tallystickregistersfillingup
 
       - alert: TallystickAppNearItsCap

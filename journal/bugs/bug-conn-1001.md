@@ -20,3 +20,18 @@ A tool's request for all of a group's offsets also no longer counts as a consume
 **Tests.** `OffsetsAcrossGroupsTest#aMembersBareCommitOfALostOffsetDoesNotStand`, and `#norDoesOneBeyondTheEndFromAConsumerThatHasAskedAgain`.
 
 **Cost.** After a recovery that has lost nothing, such a member's first commit of new records fails too, and its group rebalances once. A bare offset does not show which log it is of.
+
+**Once the log has grown again.** A model that [checked the changed tests](../second-checks-of-changed-tests.md) saw that the old offset still stood if the log had reached it. A run showed that: the group went on at 10 in place of 5.
+`BareOffsets` now keeps which records of each recovery the gateway has served, and gives a consumer's bare commit the epoch of the record before it. If that was served to nobody, the commit is stored under the recovery of the group's last one. So the group is set back just as before it.
+The test is `OffsetsAcrossGroupsTest#norOnceTheLogHasGrownPastItUntilTheNewRecordsAreRead`.
+
+That has a cost after any recovery. A consumer that seeks past unserved records, and commits there before it has read one, is sent back when it next starts.
+
+**Options that were weighed and not built.**
+
+- To refuse such a commit would be louder. But a member that seeks to a quiet partition's end would rebalance at each commit, and lose those of its other partitions.
+- To count only the fetches of the committing client ID would stop for good a job whose driver commits what its workers read.
+- To refuse the very offset that was lost would fail whenever the lost records are published again, since the log then ends just there.
+
+**What no gateway can know.** Clients fetch ahead of their apps. A member that was served the offsets 5 to 16 and commits 10 sends the same bytes, whether its app has processed five of them or has kept the 10 from the lost log.
+`#norFromAMemberWhoseAppHasHadOnlyOneOfThem` is marked as expected to fail. The rule also does not help a group without an earlier commit that names its recovery.

@@ -14,3 +14,5 @@
 **Tests.** `StartWatchTest#aStrangerThatBeginsAtTheEndIsNotTakenForAGroupThatBeginsAtTheStart`, and `TableNoteTest#aRunsStartOnlyFallsAndEndsWithItsGroup`.
 
 **Cost.** A group with `latest` can be given old records at a rebalance, if a client of its name began at the start within those 30 s.
+
+**No exact rule exists** for what is left. [A page of its own](../where-a-group-began.md) shows why.

@@ -12,3 +12,5 @@
 
 **State.** It is open, and is the cost of the fix of [CONN-1111](bug-conn-1111.md). No fix has been tried. No fetch shows which of two clients of one name is the group's, so the gateway errs towards reading again.
 `StartWatchTest#aLateStrangerThatReadsFromTheStartSetsNoGroupBack` is marked as expected to fail.
+
+**No exact rule exists** for what is left. [A page of its own](../where-a-group-began.md) shows why.

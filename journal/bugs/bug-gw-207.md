@@ -11,3 +11,6 @@ Smaller writes alone would not do: by calculation, even 600 bytes at 50 writes a
 **Cost.** A crowded topic draws on the member's stock of IDs, of which half is left to others. Where that is not enough, producers still take turns. Each short-lived producer still writes the claim once.
 
 **Test.** `ManyProducersTest`.
+
+**Short-lived producers.** Homes now [slow the claim down](bug-stress-205.md#any-other-busy-reader) as the room runs short, so a new producer waits for about a second where it waited until old writes expired. `BusyRegistersTest#norDoesAGatewayWhoseProducersEachSendOneRecord` shows that.
+A write of the claim takes about 3.5 KB there, as it repeats up to 200 entries. So one a second still needs about 10 GiB, and the marked test stays.

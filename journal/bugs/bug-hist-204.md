@@ -13,3 +13,6 @@
 **Tests.** `OffsetsAcrossGroupsTest#aGroupsSubscriberReadsOnWhileItsSaveWaitsForOtherNodes`.
 
 **Cost.** None.
+
+**Why the rest stays.** A subscriber cannot tell nodes that are down from nodes that only it cannot reach. In the second case the others take its partitions, so to read on would give one partition two readers.
+The leases would have to lie in the topic's own group of nodes. That takes a topic of brief registers in each group, and subscribers of the previous release would not see those leases. It was not tried.

@@ -17,3 +17,6 @@ Subscribers of level 2 would drop such an entry early, so this holds from level 
 **Tests.** That of HIST-204, and `DistantGroupTest`, in simulated time.
 
 **Cost.** A large group is slower to notice a join. If it is also far away, a dead subscriber's partitions wait for up to two minutes.
+
+**A further try, which failed.** A trace of the marked test showed that subscribers which wait write the register whenever their share changes, and so keep its holder from giving partitions back. To take the share from a look, without a write, cut the division from 236 s to 160 s in that one run.
+That is far from 50 s, so it was left out. No order of turns reaches 50 s: the first write ends after 13.5 s, and fifteen more joins take 2.4 s each before anything is given back. One write would have to admit many subscribers, which takes another format.

@@ -6,4 +6,10 @@
 
 **Cause.** `LagMeter` takes a group's topics from its positions. The notes of its starts have only hashes of the names.
 
-**State.** It is open, and no fix has been tried. The hashes could be matched against the list of topics. `ResumedOffsetsTest#andTheTopicsWithoutOne` is marked as expected to fail.
+**Fix.** Where the gateway notes that a group has begun in a topic, it now also stores a note with both names in full. `LagSurvey`, `LagMeter` and `lag_records` list those.
+To match the hashes against the list of topics would not have found a group that has no commit at all. Such a group counts only while it runs, or every console consumer with a throwaway name would fall behind for good.
+
+**Tests.** `ResumedOffsetsTest#andTheTopicsWithoutOne`, which was the marked test, and `#onceItHasStoppedOnlyAGroupWithACommitElsewhereKeepsThatLag`.
+
+**Cost.** One more row for each such group and topic, in a write that was made anyway. A running group that never commits now shows a growing lag, as it would read all that again after a rebalance.
+A group whose start the gateway [cannot know](../where-a-group-began.md) has no lag there, and nor has one whose name takes 1,000 bytes together with the topic's.

@@ -1,8 +1,8 @@
 package org.tallystick.client;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Optional;
 import java.util.HexFormat;
+import java.util.Optional;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.MerkleTree;
 

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
@@ -26,6 +27,7 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.world.World;
 
 /** The registers have the least allowance, of which each of these apps could use up the rest in a small part of their retention. */
+@Tag("slow")
 class BusyRegistersTest extends GatewayStory {
     private static final Duration RETENTION = Duration.ofMinutes(4);
 
@@ -45,14 +47,17 @@ class BusyRegistersTest extends GatewayStory {
     @Test
     void norDoesAGatewayWhoseProducersEachSendOneRecord() {
         SimulatedGateway gateway = startWithLittleRoom();
-        Register ballast = in(gateway, () -> CompletableFuture.completedFuture(gateway.connect(gateway.profile()).register("ballast")));
+        Register ballast = in(
+                gateway,
+                () -> CompletableFuture.completedFuture(
+                        gateway.connect(gateway.profile()).register("ballast")));
         var megabyte = new byte[1_000_000];
         new Random(0).nextBytes(megabyte);
         IntStream.range(0, 26).forEach(_ -> in(gateway, () -> ballast.write(megabyte)));
 
-        int producers = repeatPastTheRetention(
-                number -> assertThat(produce(gateway, batch(newProducer(gateway), 0, 0, "record " + number)))
-                        .isEqualTo(Errors.NONE));
+        int producers = repeatPastTheRetention(number -> assertThat(
+                        produce(gateway, batch(newProducer(gateway), 0, 0, "record " + number)))
+                .isEqualTo(Errors.NONE));
 
         assertThat(log()).hasSize(producers).doesNotHaveDuplicates();
     }

@@ -87,7 +87,11 @@ public final class DiskShares {
 
     private boolean isAtItsCap(Slice slice, long held) {
         return catalog != null
-                && held >= catalog.rules().bytesOf(catalog.roster().memberName(memberOf(slice)), slice.publisher().app().name());
+                && held
+                        >= catalog.rules()
+                                .bytesOf(
+                                        catalog.roster().memberName(memberOf(slice)),
+                                        slice.publisher().app().name());
     }
 
     /** How much its app can add to its registers before it {@link #isOverItsAppsCap}. */

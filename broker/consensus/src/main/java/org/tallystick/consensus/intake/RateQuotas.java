@@ -194,7 +194,8 @@ public final class RateQuotas {
         // What a slice skips may have been refused a moment ago. It would use up the rate, and wait in vain.
         long mostMicros = skipsAhead ? HOME_MICROS / 2 : HOME_MICROS;
         return !isTrueOfEither(slice, account -> account.microsAtThisHome(slice) > mostMicros)
-                && !isOverItsOwnRate(slice, mostMicros) && payers[slice.member()].registers.admits(slice);
+                && !isOverItsOwnRate(slice, mostMicros)
+                && payers[slice.member()].registers.admits(slice);
     }
 
     /** Whether to take a slice from a peer, or to propose one, in a partition with this leader. */

@@ -82,7 +82,12 @@ final class BareOffsets {
      *     may move a group past records that nobody has read
      */
     CompletableFuture<OptionalInt> earlierRecoveryOf(
-            String group, TopicPartition partition, long offset, long connection, int resumedIn, LastRecoveries.Last last) {
+            String group,
+            TopicPartition partition,
+            long offset,
+            long connection,
+            int resumedIn,
+            LastRecoveries.Last last) {
         if (!last.isConfirmed() || withinTheLog.readsLogOf(group, partition, connection, last.number())) {
             return CompletableFuture.completedFuture(OptionalInt.empty());
         }

@@ -1,11 +1,10 @@
 package org.tallystick.gateway.groups;
 
-import org.apache.kafka.common.message.FetchResponseData;
-import java.util.OptionalInt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +22,7 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.CommitFacts;
@@ -211,7 +211,9 @@ final class OffsetStore {
                                 .thenCompose(last -> {
                                     lastRecoveries.put(commit.getKey(), last.number());
                                     return CompletableFuture.allOf(
-                                            earlierRecoveryOf(request, commit, caller, table, last).thenAccept(earlier -> earlier.ifPresent(number -> earlierRecoveries.put(commit.getKey(), number))),
+                                            earlierRecoveryOf(request, commit, caller, table, last)
+                                                    .thenAccept(earlier -> earlier.ifPresent(
+                                                            number -> earlierRecoveries.put(commit.getKey(), number))),
                                             isByAMember
                                                     ? table.thenCompose(stored ->
                                                             lookForALoss(group, commit, caller, stored, last, setBacks))
@@ -401,7 +403,8 @@ final class OffsetStore {
     CompletableFuture<Map<String, Long>> lags(int mostGroups) {
         var meter = new LagMeter(app.client(), deleted::unlessDeleted);
         var lags = new ConcurrentHashMap<String, Long>();
-        return names(GroupTable::groupsWithALag).thenComposeAsync(
+        return names(GroupTable::groupsWithALag)
+                .thenComposeAsync(
                         names -> Futures.forEach(
                                 names.stream().sorted().limit(mostGroups).toList(),
                                 name -> tableOf(name)

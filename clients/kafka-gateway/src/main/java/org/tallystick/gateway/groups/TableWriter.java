@@ -111,8 +111,7 @@ final class TableWriter {
 
     /** It takes no table over, as that would cost the app a publisher ID for each of them. */
     CompletableFuture<Set<String>> groups(Function<GroupTable, Set<String>> which) {
-        return (held == null ? store.readPositions() : readKept().thenApply(StoredTable::table))
-                .thenApply(which);
+        return (held == null ? store.readPositions() : readKept().thenApply(StoredTable::table)).thenApply(which);
     }
 
     /** For notes, which only the claim's holder writes. Like {@link #groups}, it takes no table over. */

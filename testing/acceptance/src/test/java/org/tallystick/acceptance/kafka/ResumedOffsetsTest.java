@@ -537,7 +537,8 @@ class ResumedOffsetsTest {
         publish(2);
         try (var _ = gatewayOf(profile);
                 var throwaway = new UncommittedReader("earliest");
-                var lasting = new UncommittedReader("earliest", Map.of("group.id", "night shift", "client.id", "own"))) {
+                var lasting =
+                        new UncommittedReader("earliest", Map.of("group.id", "night shift", "client.id", "own"))) {
             GatewayRig.until("one had read", throwaway::poll);
             GatewayRig.until("the other had read", lasting::poll);
             lasting.consumer.commitSync(
@@ -545,10 +546,12 @@ class ResumedOffsetsTest {
         }
 
         try (var _ = gatewayOf(profile)) {
-            GatewayRig.until("only the lasting group had a lag", () -> client.lags(Duration.ofHours(1)).stream()
-                    .map(lag -> lag.group() + " " + lag.messages().orElse(-1))
-                    .toList()
-                    .equals(List.of("night shift 2", "night shift 0")));
+            GatewayRig.until(
+                    "only the lasting group had a lag",
+                    () -> client.lags(Duration.ofHours(1)).stream()
+                            .map(lag -> lag.group() + " " + lag.messages().orElse(-1))
+                            .toList()
+                            .equals(List.of("night shift 2", "night shift 0")));
         }
     }
 
