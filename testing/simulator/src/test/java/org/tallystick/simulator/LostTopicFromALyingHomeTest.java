@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicCreation;
 import org.tallystick.config.MemberSecret;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.faults.lies.Behaviour;
@@ -25,6 +27,7 @@ import org.tallystick.simulator.world.World;
 /** A recovery of group 0 has lost a plain topic of group 1, whose name an encrypted one may take. An app reaches only its home in group 1. */
 class LostTopicFromALyingHomeTest {
     private static final int HOME = 1;
+    private static final CreateTopic SECRET = new CreateTopic("payments", 1).encrypted();
 
     private final SimulatedExchange exchange = new SimulatedExchange(new World(1, null), 4, 2, Tuning.DEFAULT);
     private final SimulatedExchange hosts = exchange.group(1);
@@ -84,6 +87,32 @@ class LostTopicFromALyingHomeTest {
     @Test
     void noEncryptedTopicTakesTheNameWhileAGroupMayStillHostThePlainOne() {
         hosts.cutPowerEverywhere();
+        AppProcess owner = ownerWithAKey();
+        var created = new ArrayList<Object>();
+
+        owner.use(client -> owner.whenDone(client.createTopic(SECRET), created::add, owner::onUnexpected));
+
+        assertThat(exchange.reaches(() -> !created.isEmpty(), 20 * World.SECOND))
+                .isFalse();
+        hosts.startAll();
+        exchange.runUntil(() -> !created.isEmpty());
+    }
+
+    @Test
+    void anAppThatReachesOnlyItsHomeCreatesAnEncryptedTopicOnceEveryGroupHasHeard() {
+        AppProcess owner = ownerWithAKey();
+        owner.reachOnly(0);
+        owner.use(ClientEngine::disconnect);
+        owner.use(ClientEngine::reconnect);
+        var outcomes = new ArrayList<Object>();
+
+        owner.use(client -> owner.whenDone(client.createTopic(SECRET), outcomes::add, outcomes::add));
+
+        exchange.runUntil(() -> !outcomes.isEmpty());
+        assertThat(outcomes).hasOnlyElementsOfType(TopicCreation.class);
+    }
+
+    private AppProcess ownerWithAKey() {
         SimulatedMembers founders = exchange.context().founders();
         exchange.context()
                 .checker()
@@ -96,14 +125,7 @@ class LostTopicFromALyingHomeTest {
         var created = new ArrayList<Object>();
         owner.use(client -> owner.whenDone(client.encryption().announce(key), created::add, owner::onUnexpected));
         exchange.runUntil(() -> created.size() == 1);
-
-        owner.use(client -> owner.whenDone(
-                client.createTopic(new CreateTopic("payments", 1).encrypted()), created::add, owner::onUnexpected));
-
-        assertThat(exchange.reaches(() -> created.size() == 2, 20 * World.SECOND))
-                .isFalse();
-        hosts.startAll();
-        exchange.runUntil(() -> created.size() == 2);
+        return owner;
     }
 
     private void publishUntilItsProofIsSeen(Topic topic) {

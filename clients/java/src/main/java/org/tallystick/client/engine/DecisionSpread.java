@@ -88,18 +88,19 @@ public final class DecisionSpread {
     /** The same for a growth, which concerns only the groups that get the new partitions. */
     void confirm(TopicGrowth growth, CompletableFuture<TopicGrowth> result) {
         Topic topic = growth.topic();
-        poll(topic.lastPlacement().groups(), routes.requestDeadline()).thenAccept(behind -> {
-            if (behind.isEmpty()) {
-                result.complete(growth);
-            } else {
-                result.completeExceptionally(
-                        new ClientException(
-                                Failure.NOT_IN_FORCE,
-                                "The topic " + topic.name() + " has grown to " + topic.partitionCount()
-                                        + " partitions, but the new ones in " + namesOf(behind)
-                                        + " take no message yet: no quorum there says that it knows of them. Nothing needs to be sent again. See to those nodes."));
-            }
-        });
+        poll(topic.lastPlacement().groups(), routes.requestDeadline(), News.ALL_THAT_WAS_READ)
+                .thenAccept(behind -> {
+                    if (behind.isEmpty()) {
+                        result.complete(growth);
+                    } else {
+                        result.completeExceptionally(
+                                new ClientException(
+                                        Failure.NOT_IN_FORCE,
+                                        "The topic " + topic.name() + " has grown to " + topic.partitionCount()
+                                                + " partitions, but the new ones in " + namesOf(behind)
+                                                + " take no message yet: no quorum there says that it knows of them. Nothing needs to be sent again. See to those nodes."));
+                    }
+                });
     }
 
     /** A group that has not heard of a recovery may still host a lost plain topic of that name, and vouch for it to new publishers. */
@@ -113,15 +114,16 @@ public final class DecisionSpread {
                         .isPresent()) {
             return CompletableFuture.completedFuture(null);
         }
-        return groupsBehind(GroupTree.ROOT + 1, routes.requestDeadline()).thenAccept(behind -> {
-            if (!behind.isEmpty()) {
-                throw new ClientException(
-                        Failure.UNAVAILABLE,
-                        "Nothing was created. A recovery may have lost a plain topic called " + topic
-                                + ", and no quorum in " + namesOf(behind)
-                                + " says that it knows of that recovery. See to those nodes, and try again.");
-            }
-        });
+        return poll(groupsFrom(GroupTree.ROOT + 1), routes.requestDeadline(), News.THE_LAST_RECOVERY)
+                .thenAccept(behind -> {
+                    if (!behind.isEmpty()) {
+                        throw new ClientException(
+                                Failure.UNAVAILABLE,
+                                "Nothing was created. A recovery may have lost a plain topic called " + topic
+                                        + ", and no quorum in " + namesOf(behind)
+                                        + " says that it knows of that recovery. See to those nodes, and try again.");
+                    }
+                });
     }
 
     private static String namesOf(List<Integer> groups) {
@@ -149,21 +151,30 @@ public final class DecisionSpread {
     }
 
     private CompletableFuture<List<Integer>> groupsBehind(int firstGroup, long deadlineMicros) {
-        return poll(
-                IntStream.range(
-                                firstGroup,
-                                governance.catalog().roster().groups().size())
-                        .boxed()
-                        .toList(),
-                deadlineMicros);
+        return poll(groupsFrom(firstGroup), deadlineMicros, News.ALL_THAT_WAS_READ);
     }
 
-    private CompletableFuture<List<Integer>> poll(List<Integer> groups, long deadlineMicros) {
+    private List<Integer> groupsFrom(int firstGroup) {
+        return IntStream.range(
+                        firstGroup, governance.catalog().roster().groups().size())
+                .boxed()
+                .toList();
+    }
+
+    private CompletableFuture<List<Integer>> poll(List<Integer> groups, long deadlineMicros, News news) {
         Catalog catalog = governance.catalog();
-        var poll = new Poll(catalog.head().height(), catalog.recovery(), deadlineMicros);
+        var poll = new Poll(catalog.head().height(), catalog.recovery(), deadlineMicros, news);
         poll.unsettled = groups.size();
         groups.forEach(group -> poll.ask(routes.main(group)));
         return poll.result;
+    }
+
+    /** What a group must have heard. */
+    private enum News {
+        ALL_THAT_WAS_READ,
+
+        /** The members sign that in their standings, so one of them can relay it. */
+        THE_LAST_RECOVERY
     }
 
     private final class Poll {
@@ -173,15 +184,32 @@ public final class DecisionSpread {
         private final long height;
         private final int recovery;
         private final long deadlineMicros;
+        private final News news;
 
-        Poll(long height, int recovery, long deadlineMicros) {
+        Poll(long height, int recovery, long deadlineMicros, News news) {
+            this.news = news;
             this.height = height;
             this.recovery = recovery;
             this.deadlineMicros = deadlineMicros;
         }
 
-        /** Each round counts afresh, because a node that once had the decision may have lost its disk since. */
         void ask(Route route) {
+            if (news == News.ALL_THAT_WAS_READ) {
+                askEach(route);
+                return;
+            }
+            route.standings.askForAQuorum(reports -> {
+                if (!reports.isEmpty()
+                        && reports.stream().allMatch(report -> report.recoveryOfGroupZero() >= recovery)) {
+                    onRound(route, true);
+                } else {
+                    askEach(route);
+                }
+            });
+        }
+
+        /** Each round counts afresh, because a node that once had the decision may have lost its disk since. */
+        private void askEach(Route route) {
             var holders = new AnswersByKey<Boolean>(route);
             IntPredicate hasQuorum = answers -> Collections.frequency(holders.values(), true) >= route.members.quorum();
             QuorumQuery.runUntil(
