@@ -12,7 +12,8 @@ If the keys change before that, the subscriber asks a quorum where the log start
 
 **Tests.** `UnconfirmedReadsTest`, and `ClientOneChangeBehindTest#aTrueGapThatWasTakenWithoutAQuorumOutlastsAChangeOfKeys`.
 
-**Cost.** That partition delivers nothing until a quorum has answered. If none does within the timeout of a request, it stops as before.
+**Cost.** That partition delivers nothing until a quorum has answered. At first it still stopped after an outage of 30 s. Now only the time in which a quorum answers counts (`#soDoesOneThatNoQuorumBearsOutForMinutes`).
+Dropping the limit altogether failed: after a forged trim point the members answer without ever settling the question, and the app was never told.
 
 **What nobody can tell.** It still stops if it took something else without a quorum before the gap. The hashes between that and the trim point are gone from every member, so thieves' forgeries would look the same (`#aTrueTrimPointDoesNotBearOutAForgeryBeforeIt`).
 The error says only that it cannot be checked. `#aTrueMessageThatWasTakenWithoutAQuorumOutlastsATrimAndAChangeOfKeys` is marked for that.

@@ -6,6 +6,7 @@ import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.tallystick.client.engine.route.Link;
@@ -217,11 +218,22 @@ final class RecoveryCheck {
     /** The partition delivers nothing until a quorum has shown where its log starts. P5: if none does in time, the jump stays unconfirmed. */
     void checkJump(Assignment assignment, long deadlineMicros) {
         var latest = new ProvenCheckpoint(trusted, assignment.cursor.partition, null);
-        QuorumQuery.run(route, latest, answers -> {
+        var heard = new HashSet<Integer>();
+        QuorumQuery.AnswerCheck check = (member, answer) -> {
+            heard.add(member);
+            return latest.accept(answer);
+        };
+        QuorumQuery.run(route, latest, check, answers -> {
             if (answers >= trusted.members.quorum()) {
                 assignment.unconfirmed.onTrimPoint(
                         latest.trimPoint(), trusted.recoveryOf(route.group).number());
             } else if (!assignment.isActive()) {
+                return;
+            } else if (heard.size() < trusted.members.quorum()) {
+                // An outage says nothing about the jump, so the members' time begins when it ends.
+                scheduler
+                        .alarm(() -> checkJump(assignment, route.requestDeadline()))
+                        .setIn(SLOW_RETRY_MICROS);
                 return;
             } else if (scheduler.now() < deadlineMicros) {
                 scheduler.alarm(() -> checkJump(assignment, deadlineMicros)).setIn(SLOW_RETRY_MICROS);

@@ -266,6 +266,20 @@ class ClientOneChangeBehindTest {
 
     @Test
     void aTrueGapThatWasTakenWithoutAQuorumOutlastsAChangeOfKeys() {
+        readOnAfterATrueGapAndAChangeOfKeys(() -> {});
+    }
+
+    @Test
+    void soDoesOneThatNoQuorumBearsOutForMinutes() {
+        readOnAfterATrueGapAndAChangeOfKeys(() -> {
+            List<ScriptedNode> away = exchange.nodes.subList(4, 7);
+            away.forEach(ScriptedNode::crashes);
+            exchange.runFor(180_000);
+            away.forEach(node -> node.isDown = false);
+        });
+    }
+
+    private void readOnAfterATrueGapAndAChangeOfKeys(Runnable meanwhile) {
         exchange.write(FIRST_ID, "trimmed");
         exchange.trimEverything(FIRST_ID);
         exchange.nodes.forEach(node -> node.says = message ->
@@ -280,6 +294,7 @@ class ClientOneChangeBehindTest {
         exchange.nodes.forEach(node -> node.says = message -> message);
         exchange.trimEverything(FIRST_ID);
         exchange.write(FIRST_ID, "last");
+        meanwhile.run();
         exchange.runFor(60_000);
 
         assertThat(app.errors).isEmpty();
