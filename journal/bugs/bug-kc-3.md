@@ -8,14 +8,21 @@
 
 **Fix.** A native reader now [replaces only its own position](../one-way-to-resume.md). Whichever saves second in a partition gets `FENCED` until it resumes again, and a group subscriber leaves.
 
-**What remains.** Both get the messages up to that first save, as at any takeover. `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGetAMessage` shows that.
-
-It cannot be closed for a lone reader. P5 lets one read on from a single member, so one that is cut off from a quorum cannot hear of a newcomer, and looks dead to it. Either the newcomer starts and both read, or nobody may ever follow a lone reader that has died.
+Both still got the messages up to that first save. This page then said that nothing more could be done for a lone reader. [A second check](../second-checks-of-changed-tests.md) showed that the argument holds only for one that is cut off.
 
 **A shared group and Kafka's members** now keep out of each other's way, by a `RollCall`. The gateway gives a member no offsets while a shared group of that name renews its leases in the topic. A subscriber that joins a name which the gateway has met asks through a register, and fails with `FENCED` if the gateway answers that its consumers read the topic.
 A mark in the table would have outlived a dead gateway, and a beat would have cost every app a write every few seconds.
 This cannot be whole either. A Kafka consumer goes on fetching while its gateway has no quorum, as P5 allows, and that gateway cannot answer. Two that begin within the same round trip can also miss each other. The fence of the saves remains for both cases.
 
-**Tests.** `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGoOn`, `FencedReaderTest#aResetStopsASubscriberThatSharesTheTopic`, and `#aSharedGroupAndKafkasConsumersOfOneNameTakeTurns`.
+**A lone reader** now has an entry in the register of the shared group's leases, which holds every partition (`LoneLease`). The gateway and the subscribers already heed that register, and its compare-and-set settles a race between native readers.
+All lone readers use one ID there, so a restart takes over at once. Before it enters, the reader calls the gateway's roll, and watches any subscribers' entries until they change or lapse.
 
-**Cost.** A gateway with consumers asks a quorum one more question every 2 s. Under a name that Kafka's consumers have used, a subscriber takes two writes and up to 6 s longer to join, and its app one more publisher ID.
+A roll call for lone readers lost against that. Each would have asked a quorum every 2 s, and every newcomer would have waited for silence, even after a clean stop.
+
+**What remains.** P5 lets a lone reader read on from a single member. One that is cut off cannot hear of a newcomer, and looks dead to it. Either both read, or nobody may ever follow a reader that has died. It is stopped once it is back.
+A consumer that assigns itself is no member of its group, and its fetches name none. Its questions and commits look like those of a tool that resets offsets, which must work beside a reader.
+
+**Tests.** In `GroupSubscriberTest`, the five from `#aLoneReaderIsRefusedWhileASharedGroupOfItsNameReads` on. In `FencedReaderTest`, `#aResetStopsASubscriberThatSharesTheTopic` and the next three, of which the last is marked for what remains.
+
+**Cost.** A gateway with consumers asks a quorum one more question every 2 s. Under a name that Kafka's consumers have used, a native reader takes two writes and up to 6 s longer to start, and its app one more publisher ID.
+A lone reader writes a brief register every 6 s for each topic, under a further ID. Its `close` waits for one more write, and its `resume` for 8 s if those registers' nodes are down. Another kind follows a dead one only after 22 s.

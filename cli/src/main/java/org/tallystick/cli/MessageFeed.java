@@ -42,11 +42,16 @@ sealed interface MessageFeed extends AutoCloseable {
         Whole(Subscriber subscriber, @Nullable SavedPositions saved) {
             this.subscriber = subscriber;
             this.saved = saved;
-            Runtime.getRuntime()
-                    .addShutdownHook(new Thread(() -> beginSave()
-                            .exceptionally(_ -> null)
-                            .completeOnTimeout(null, SECONDS_AFTER_A_SIGNAL, TimeUnit.SECONDS)
-                            .join()));
+            Runtime.getRuntime().addShutdownHook(new Thread(this::onSignal));
+        }
+
+        private synchronized void onSignal() {
+            try (saved) {
+                beginSave()
+                        .exceptionally(_ -> null)
+                        .completeOnTimeout(null, SECONDS_AFTER_A_SIGNAL, TimeUnit.SECONDS)
+                        .join();
+            }
         }
 
         @Override

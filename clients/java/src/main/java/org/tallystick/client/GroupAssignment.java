@@ -3,7 +3,9 @@ package org.tallystick.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,11 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     /** They take turns at one register. */
     static final int MAX_SUBSCRIBERS = 16;
 
-    private static final GroupAssignment EMPTY = new GroupAssignment(0, List.of());
+    static final GroupAssignment EMPTY = new GroupAssignment(0, List.of());
+
+    /** Stands for whichever lone reader has the name. */
+    private static final long LONE_READER = 0;
+
     private static final int FORMAT = 1;
 
     /** @param beat differs for each write that its subscriber attempts */
@@ -69,6 +75,22 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     @Override
     public void write(ByteWriter out) {
         out.u8(FORMAT).u32(partitionCount).list(entries);
+    }
+
+    static GroupAssignment ofALoneReader(int partitionCount, long beat) {
+        return EMPTY.renewedBy(LONE_READER, beat, new BitSet(), partitionCount);
+    }
+
+    Optional<Entry> loneReader() {
+        return entries.stream().filter(entry -> entry.subscriber == LONE_READER).findFirst();
+    }
+
+    /** Nobody reads once it has been seen unchanged for longer. */
+    Duration silence() {
+        return entries.stream()
+                .map(Entry::silence)
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
     }
 
     GroupAssignment without(Predicate<Entry> isGone) {

@@ -281,6 +281,9 @@ final class GroupMembership {
             beatAtNanos = System.nanoTime();
             return;
         }
+        if (awaitsALoneReader(before)) {
+            return;
+        }
         if (!before.hasRoomFor(id)) {
             if (!unheard.isEmpty()) {
                 return;
@@ -323,14 +326,21 @@ final class GroupMembership {
     }
 
     private void requireNoKafkaConsumers() throws InterruptedException, ExecutionException {
-        try (var rollCall = new RollCall(client)) {
-            if (rollCall.isReadByKafkasConsumers(new RollCall.Reading(group, topic))) {
-                throw new ClientException(
-                        Failure.FENCED,
-                        "Kafka's consumers of the group '" + group + "' are reading " + topic
-                                + ". Let one kind of reader use the name: stop them, and join again once they have left or timed out.");
-            }
+        var reading = new RollCall.Reading(group, topic);
+        if (RollCall.isReadByKafkasConsumers(client, reading).get()) {
+            throw reading.refusalForKafkasConsumers();
         }
+    }
+
+    /** True while it is not known whether a lone reader that has an entry is still running. */
+    private boolean awaitsALoneReader(GroupAssignment found) {
+        if (found.loneReader().filter(entry -> !unheard.contains(entry)).isPresent()) {
+            throw new ClientException(
+                    Failure.FENCED,
+                    "A lone reader is reading " + topic + " under the name '" + group
+                            + "'. Let one kind of reader use the name: stop it, and join again.");
+        }
+        return found.loneReader().isPresent();
     }
 
     /** Another subscriber's write has fenced the register's publisher, so each write takes a new one. */

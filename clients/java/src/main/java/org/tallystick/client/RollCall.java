@@ -1,29 +1,30 @@
 package org.tallystick.client;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.tallystick.client.Register.Version;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.MerkleTree;
 
 /**
- * How a shared group and Kafka's consumers of the same name find out about each other before either begins in a topic.
+ * How native readers and Kafka's consumers of the same name find out about each other before either begins in a topic.
  *
- * <p>The gateway reads the group's {@link GroupAssignment}. It renews nothing that the group could read in turn, so the group's first
- * subscriber asks, by writing an empty value to a register of the app. A gateway that has consumers answers by writing what they read.
+ * <p>The gateway reads the name's {@link GroupAssignment}. It renews nothing that a native reader could read in turn, so that asks, by
+ * writing an empty value to a register of the app. A gateway that has consumers answers by writing what they read.
  */
 public final class RollCall implements AutoCloseable {
     /** How often a gateway looks for a question. */
     public static final Duration INTERVAL = Duration.ofSeconds(2);
 
-    private static final Duration PATIENCE = INTERVAL.multipliedBy(3);
+    static final Duration PATIENCE = INTERVAL.multipliedBy(3);
+
     private static final Duration LOOK = Duration.ofMillis(250);
     private static final int MAX_LISTED = 32_768;
 
@@ -32,9 +33,16 @@ public final class RollCall implements AutoCloseable {
         private long hash() {
             return MerkleTree.leafHash(out -> out.string(group).string(topic)).a();
         }
+
+        ClientException refusalForKafkasConsumers() {
+            return new ClientException(
+                    Failure.FENCED,
+                    "Kafka's consumers of the group '" + group + "' are reading " + topic
+                            + ". Let one kind of reader use the name: stop them, and start this one again once they have left or timed out.");
+        }
     }
 
-    /** A shared group's last write. If that is seen unchanged for longer than it lasts, no subscriber reads. */
+    /** The last renewal of a lease. If that is seen unchanged for longer than it lasts, no native reader has one. */
     public record Beat(long writes, Duration lasts) {}
 
     private final TallyClient client;
@@ -46,14 +54,13 @@ public final class RollCall implements AutoCloseable {
         this.register = client.appWideRegister("subscribers/roll-call");
     }
 
-    /** Empty unless a shared group lists subscribers. */
+    /** Empty unless a lone reader or a shared group's subscribers are listed. */
     public CompletableFuture<Optional<Beat>> beatOf(Reading reading) {
         return GroupMembership.registerOf(client, reading.group, reading.topic)
                 .peek()
-                .thenApply(version -> GroupAssignment.decode(version.value()).entries().stream()
-                        .map(GroupAssignment.Entry::silence)
-                        .max(Comparator.naturalOrder())
-                        .map(lasts -> new Beat(version.writes(), lasts)));
+                .thenApply(version -> Optional.of(GroupAssignment.decode(version.value()))
+                        .filter(found -> !found.entries().isEmpty())
+                        .map(found -> new Beat(version.writes(), found.silence())));
     }
 
     /** For the gateway, one call at a time. */
@@ -83,24 +90,47 @@ public final class RollCall implements AutoCloseable {
     }
 
     /** False too if no gateway answers. It asks only if the gateway has ever met the group. */
-    boolean isReadByKafkasConsumers(Reading reading) throws InterruptedException, ExecutionException {
-        GroupTable table = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(reading.group))
+    static CompletableFuture<Boolean> isReadByKafkasConsumers(TallyClient client, Reading reading) {
+        return PositionStore.ofKafkaGroups(client, GroupTable.indexOf(reading.group))
                 .readPositions()
-                .get();
-        if (!table.hasRowOf(reading.group)
-                && table.numberOf(TableNote.ofStartAfterAReader(reading.group)) == 0
-                && table.numberOf(TableNote.ofFirstStart(reading.group, reading.topic)) == 0) {
-            return false;
-        }
-        register.close();
-        Version last = register.latest().get();
+                .thenCompose(table -> hasMet(table, reading)
+                        ? new RollCall(client).ask().thenApply(answer -> lists(answer, reading))
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private static boolean hasMet(GroupTable table, Reading reading) {
+        return table.hasRowOf(reading.group)
+                || table.numberOf(TableNote.ofStartAfterAReader(reading.group)) != 0
+                || table.numberOf(TableNote.ofFirstStart(reading.group, reading.topic)) != 0;
+    }
+
+    /** If another reader's question gets in first, its answer will do. */
+    private CompletableFuture<Version> ask() {
+        return register.latest()
+                .thenCompose(last -> isQuestion(last)
+                        ? CompletableFuture.completedFuture(last)
+                        : register.replace(last, new byte[0]))
+                .exceptionallyCompose(error ->
+                        PositionStore.isOvertaken(error) ? register.peek() : CompletableFuture.failedFuture(error))
+                .thenCompose(asked -> awaitAnswer(asked, System.nanoTime() + PATIENCE.toNanos()))
+                .whenComplete((answer, error) -> close());
+    }
+
+    /** The last look begins after the deadline, so a pause of this process hides no answer. */
+    private CompletableFuture<Version> awaitAnswer(Version last, long deadlineNanos) {
         if (!isQuestion(last)) {
-            last = register.replace(last, new byte[0]).get();
+            return CompletableFuture.completedFuture(last);
         }
-        for (long waited = 0; isQuestion(last) && waited < PATIENCE.toNanos(); waited += LOOK.toNanos()) {
-            TimeUnit.NANOSECONDS.sleep(LOOK.toNanos());
-            last = register.peek().get();
+        if (System.nanoTime() - deadlineNanos >= 0) {
+            return register.peek();
         }
+        return CompletableFuture.runAsync(
+                        () -> {}, CompletableFuture.delayedExecutor(LOOK.toNanos(), TimeUnit.NANOSECONDS))
+                .thenCompose(paused -> register.peek())
+                .thenCompose(next -> awaitAnswer(next, deadlineNanos));
+    }
+
+    private static boolean lists(Version last, Reading reading) {
         byte[] answer = last.value();
         List<Long> listed = answer == null || isQuestion(last)
                 ? List.of()

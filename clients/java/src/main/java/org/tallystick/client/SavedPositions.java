@@ -1,11 +1,13 @@
 package org.tallystick.client;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,6 +38,7 @@ import org.tallystick.ledger.governance.TopicLayout;
  * <p>From {@link #resume} or a save until it is closed, it keeps them from expiring.
  */
 public final class SavedPositions implements AutoCloseable {
+    private static final Duration GIVE_BACK_WAIT = Duration.ofSeconds(2);
 
     /** For a reader that takes turns at the positions with the others of its group. */
     interface Sharing {
@@ -50,6 +53,9 @@ public final class SavedPositions implements AutoCloseable {
     private final @Nullable Sharing sharing;
     private final PositionStore own;
     private final PositionStore commits;
+
+    /** By the topics that it has resumed. */
+    private final Map<String, LoneLease> leases = new ConcurrentHashMap<>();
 
     /** Only the write whose turn it is uses it. */
     private final SaveFence fence = new SaveFence();
@@ -107,10 +113,24 @@ public final class SavedPositions implements AutoCloseable {
      *
      * <p>It fails with {@link Failure#POSITION_EXPIRED} if this reader's positions have expired or are not in the log, and {@code otherwise}
      * is the end or the latest checkpoint. Any other start is then taken, with a {@link PositionWarning}.
+     *
+     * <p>It fails with {@link Failure#FENCED} while a shared group or Kafka's consumers read the topic under this name.
      */
     public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
         reopen();
         Runnable requireOpen = untilClosed();
+        var lease = new LoneLease(client, group, topic, subscriber);
+        LoneLease earlier = leases.put(topic.name(), lease);
+        return (earlier == null ? lease.take() : earlier.giveBack().thenCompose(free -> lease.take()))
+                .thenCompose(taken -> resume(subscriber, topic, otherwise, requireOpen))
+                .whenComplete((resumed, error) -> {
+                    if (error != null) {
+                        lease.giveBack();
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise, Runnable requireOpen) {
         return client.confirmLayout(topic).thenCompose(whole -> {
             List<TopicPartition> partitions = partitionsOf(whole);
             return takeUp(whole, partitions, otherwise, requireOpen)
@@ -400,7 +420,10 @@ public final class SavedPositions implements AutoCloseable {
         return onTopOfHeld(StoredTable::table, own::renewForItsWriter).thenAccept(this::keepFromExpiring);
     }
 
-    /** Does not wait for saves, and fails those that are not confirmed. None of them can undo a save that is made after this. */
+    /**
+     * Does not wait for saves, and fails those that are not confirmed. None of them can undo a save that is made after this. After {@link
+     * #resume}, it waits up to two seconds to free the name for other kinds of reader. A client's thread does not wait.
+     */
     @Override
     public void close() {
         List<CompletableFuture<Void>> piledUp;
@@ -414,5 +437,10 @@ public final class SavedPositions implements AutoCloseable {
         }
         own.close();
         piledUp.forEach(saved -> saved.completeExceptionally(closedFirst()));
+        var givenBack = CompletableFuture.allOf(
+                leases.values().stream().map(LoneLease::giveBack).toArray(CompletableFuture<?>[]::new));
+        if (!givenBack.isDone() && client.mayBlock()) {
+            CloseWait.atMost(givenBack, GIVE_BACK_WAIT);
+        }
     }
 }

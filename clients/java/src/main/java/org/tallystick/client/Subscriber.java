@@ -99,6 +99,23 @@ public final class Subscriber implements AutoCloseable {
         });
     }
 
+    CompletableFuture<Boolean> isReading(String topic) {
+        return client.call(() -> CompletableFuture.completedFuture(engine().isReading(topic)));
+    }
+
+    /** The application gets the error in place of all that it has yet to take of the topic. */
+    void stopReading(String topic, ClientException why) {
+        move(partition -> partition.topic().equals(topic), () -> {
+            engine().leave(topic);
+            new Receiver().onError(why);
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
     private CompletableFuture<Void> move(
             Predicate<TopicPartition> partitions, Supplier<CompletableFuture<Void>> input) {
         synchronized (seeking) {

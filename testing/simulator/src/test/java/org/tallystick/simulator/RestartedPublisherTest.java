@@ -3,6 +3,7 @@ package org.tallystick.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,7 +12,10 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.world.SimulatedMembers;
 
@@ -43,6 +47,19 @@ class RestartedPublisherTest extends SevenMemberStory {
 
         assertThat(successor.receipts).hasSize(1);
         assertThat(older.failures.values()).map(ClientException::failure).contains(Failure.FENCED);
+    }
+
+    @Test
+    @KnownBug("KC-21")
+    void norDoesOneWhoseHomeIgnoresTheSuccessorsTurn() {
+        exchange.member(EAST_BANK).setBehaviour(new Behaviour() {
+            @Override
+            public List<PeerMessage> hear(int peer, PeerMessage message) {
+                return peer == INSURER && message instanceof Relay ? List.of() : List.of(message);
+            }
+        });
+
+        anEarlierProcessThatNeverPausesDoesNotKeepItsSuccessorWaiting(true);
     }
 
     @Test

@@ -63,7 +63,7 @@ final class SharedGroups {
         Seen last = seen.get(reading);
         if (last == null) {
             LOG.warn(
-                    "The consumers of the group {} of {} wait, because subscribers share {} under that name. Let one kind of reader use it.",
+                    "The consumers of the group {} of {} wait, because a native reader has {} under that name. Let one kind of reader use it.",
                     reading.group(),
                     app.name(),
                     reading.topic());
@@ -74,7 +74,7 @@ final class SharedGroups {
         }
         if (nowMillis - last.sinceMillis <= beat.lasts().toMillis()) {
             waiters.add(waiter);
-            throw new CoordinatorNotAvailableException("Subscribers share the topic under that name.");
+            throw new CoordinatorNotAvailableException("A native reader has the topic under that name.");
         }
     }
 

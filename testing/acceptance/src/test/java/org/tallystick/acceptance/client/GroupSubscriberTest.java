@@ -42,7 +42,6 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.NodeInThisJvm;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Decision;
@@ -57,6 +56,7 @@ import org.tallystick.node.local.LocalExchange;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GroupSubscriberTest {
     private static final int PARTITIONS = 6;
+    private static final String ONE_KIND = "Let one kind of reader use the name";
 
     private LocalExchange exchange;
     private TallyClient owner;
@@ -354,37 +354,116 @@ class GroupSubscriberTest {
     }
 
     @Test
-    @KnownBug("KC-3")
-    void aLoneReaderAndASharedGroupOfOneNameDoNotBothGetAMessage() {
+    void aLoneReaderIsRefusedWhileASharedGroupOfItsNameReads() {
         Topic topic = owner.createTopic("doubled", 1).join().topic();
         try (var share = new Reader("doubled");
                 var lone = share.client.newSubscriber();
                 var saved = share.client.savedPositions("desk")) {
             pollUntil(() -> share.partitionCount() == 1, () -> {}, share);
-            saved.resume(lone, topic, Start.end()).join();
-            publish("doubled", new ArrayList<>());
 
-            assertThat(List.of(lone.poll(Duration.ofSeconds(60)), share.subscriber.poll(Duration.ofSeconds(60))))
-                    .anyMatch(List::isEmpty);
+            assertThatThrownBy(saved.resume(lone, topic, Start.end())::join).hasMessageContaining(ONE_KIND);
+
+            publish("doubled", new ArrayList<>());
+            pollUntil(() -> !share.got.isEmpty(), () -> {}, share);
+            share.awaitSaves();
+            assertThat(lone.poll(Duration.ofSeconds(1))).isEmpty();
         }
     }
 
     @Test
+    void aSharedGroupIsRefusedWhileALoneReaderOfItsNameReads() {
+        Topic topic = owner.createTopic("taken", 1).join().topic();
+        var published = new ArrayList<String>();
+        try (var client = connectWithRegisters();
+                var lone = client.newSubscriber();
+                var saved = client.savedPositions("desk")) {
+            saved.resume(lone, topic, Start.end()).join();
+            publish("taken", published);
+
+            try (var share = new Reader("taken")) {
+                assertThatThrownBy(() -> share.subscriber.poll(Duration.ofSeconds(60)))
+                        .hasMessageContaining(ONE_KIND);
+            }
+
+            saved.save(List.of(lone.poll(Duration.ofSeconds(60)).getLast().positionAfter()))
+                    .join();
+        }
+        publish("taken", published);
+        try (var next = new Reader("taken")) {
+            assertThat(next.subscriber.poll(Duration.ofSeconds(60)))
+                    .map(Message::text)
+                    .containsExactly(published.getLast());
+        }
+    }
+
+    /** A client that is closed first gives nothing back. */
+    @Test
+    void eachKindFollowsOneOfTheOtherThatHasDied() {
+        Topic topic = owner.createTopic("inherited", 1).join().topic();
+        var dead = new Reader("inherited");
+        pollUntil(() -> dead.partitionCount() == 1, () -> {}, dead);
+        dead.client.close();
+        publish("inherited", new ArrayList<>());
+
+        try (var client = connectWithRegisters()) {
+            var lone = client.newSubscriber();
+            client.savedPositions("desk").resume(lone, topic, Start.end()).join();
+            assertThat(lone.poll(Duration.ofSeconds(60))).hasSize(1);
+        }
+
+        try (var share = new Reader("inherited")) {
+            assertThat(share.subscriber.poll(Duration.ofSeconds(90))).hasSize(1);
+        }
+    }
+
+    /** Its lease lapses while it reads nothing, as it would while it was cut off. */
+    @Test
+    void aLoneReaderThatComesBackBesideASharedGroupIsStopped() {
+        Topic topic = owner.createTopic("lapsed", 1).join().topic();
+        var partition = new TopicPartition("lapsed", 0);
+        try (var client = connectWithRegisters();
+                var lone = client.newSubscriber();
+                var saved = client.savedPositions("desk")) {
+            saved.resume(lone, topic, Start.end()).join();
+            lone.unsubscribe(partition);
+            try (var share = new Reader("lapsed")) {
+                publish("lapsed", new ArrayList<>());
+                assertThat(share.subscriber.poll(Duration.ofSeconds(90))).hasSize(1);
+
+                lone.seek(partition, Start.offset(1)).join();
+
+                assertThatThrownBy(() -> lone.poll(Duration.ofSeconds(60))).hasMessageContaining(ONE_KIND);
+                publish("lapsed", new ArrayList<>());
+                assertThat(share.subscriber.poll(Duration.ofSeconds(60))).hasSize(1);
+                assertThat(lone.poll(Duration.ofSeconds(1))).isEmpty();
+            }
+        }
+    }
+
+    /** A reader that has never resumed has no lease, so only the fence of the saves is left. */
+    @Test
     void aLoneReaderAndASharedGroupOfOneNameDoNotBothGoOn() {
-        Topic topic = owner.createTopic("contested", 1).join().topic();
+        owner.createTopic("contested", 1).join();
         try (var share = new Reader("contested");
                 var lone = share.client.newSubscriber();
                 var saved = share.client.savedPositions("desk")) {
             pollUntil(() -> share.partitionCount() == 1, () -> {}, share);
-            saved.resume(lone, topic, Start.end()).join();
+            lone.subscribe("contested", Start.end()).join();
             publish("contested", new ArrayList<>());
             saved.save(List.of(lone.poll(Duration.ofSeconds(60)).getLast().positionAfter()))
                     .join();
             Message again = share.subscriber.poll(Duration.ofSeconds(60)).getLast();
 
             assertThatThrownBy(share.subscriber.save(List.of(again.positionAfter()))::join)
-                    .hasMessageContaining("Let one kind of reader use the name");
-            assertThatThrownBy(share::pollAndSave).hasMessageContaining("Let one kind of reader use the name");
+                    .hasMessageContaining(ONE_KIND);
+            assertThatThrownBy(share::pollAndSave).hasMessageContaining(ONE_KIND);
         }
+    }
+
+    /** A lone reader would not wait long for their topic to be created. */
+    private TallyClient connectWithRegisters() {
+        var client = TallyClient.connect(exchange.folder().issue(0, "billing"), ClientOptions.DEFAULT);
+        client.briefRegister("any").group().join();
+        return client;
     }
 }

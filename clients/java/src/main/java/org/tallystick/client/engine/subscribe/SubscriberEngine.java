@@ -199,7 +199,7 @@ public final class SubscriberEngine {
         }
     }
 
-    private boolean isReading(String topic) {
+    public boolean isReading(String topic) {
         return !isClosed
                 && assignments.keySet().stream().anyMatch(name -> name.topic().equals(topic));
     }
@@ -495,6 +495,14 @@ public final class SubscriberEngine {
             earlier.add(topic -> leave(partition));
         }
         leave(partition);
+    }
+
+    /** Ends all its partitions that are being read. */
+    public void leave(String topic) {
+        assignments.keySet().stream()
+                .filter(name -> name.topic().equals(topic))
+                .toList()
+                .forEach(this::leave);
     }
 
     private void leave(TopicPartition partition) {
