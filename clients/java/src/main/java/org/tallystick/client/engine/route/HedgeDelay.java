@@ -37,6 +37,7 @@ public final class HedgeDelay {
     private long raisedAtMicros;
     private long longMessageMicros;
     private long lengthenedAtMicros;
+    private long longestGapMicros;
     private long microsPerByte;
     private double carriedBytes;
     private long carriedAtMicros;
@@ -120,7 +121,19 @@ public final class HedgeDelay {
         return scheduler.now() - lengthenedAtMicros > LONG_MESSAGE_FACTOR * longMessageMicros ? 0 : longMessageMicros;
     }
 
+    /** How long the next part of a message may take, by the gaps that the line has shown since one was cut short. */
+    public long partMicros() {
+        return Math.min(2 * longestGapMicros, longMessageMicros());
+    }
+
+    public void onGapBeforeAPart(long micros) {
+        longestGapMicros = Math.max(longestGapMicros, Math.min(micros, TIMEOUT_MICROS));
+    }
+
     public void allowLongerMessages() {
+        if (longMessageMicros() == 0) {
+            longestGapMicros = 0;
+        }
         longMessageMicros =
                 Math.min(Math.max(SLOW_RETRY_MICROS, LONG_MESSAGE_FACTOR * longMessageMicros()), LONG_MESSAGE_MICROS);
         lengthenedAtMicros = scheduler.now();

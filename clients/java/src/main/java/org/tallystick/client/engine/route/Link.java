@@ -100,6 +100,7 @@ public final class Link implements Network.Receiver {
     /** Slices that were sent, while much was in flight, since the member last said anything. */
     private final Set<SliceHeader> unheardOf = new HashSet<>(0);
 
+    private @Nullable Runnable onNextPart;
     private @Nullable Standing standing;
     private long openedAtMicros;
     private long changedAtMicros = Long.MIN_VALUE / 2;
@@ -255,12 +256,29 @@ public final class Link implements Network.Receiver {
 
     /** Whether a long message is arriving, behind which any pong or answer has to wait. */
     public boolean isReceiving() {
-        return scheduler.now() - partAtMicros < SLOW_RETRY_MICROS;
+        return scheduler.now() - partAtMicros < Math.max(SLOW_RETRY_MICROS, isInMidMessage() ? route.delay.partMicros() : 0);
+    }
+
+    private boolean isInMidMessage() {
+        return partAtMicros >= heardAtMicros;
+    }
+
+    /** Replaces any earlier task. */
+    public void onNextPart(Runnable task) {
+        onNextPart = task;
     }
 
     @Override
     public void onPartOfMessage() {
+        if (isInMidMessage() && route.uses(this)) {
+            route.delay.onGapBeforeAPart(scheduler.now() - partAtMicros);
+        }
         partAtMicros = scheduler.now();
+        Runnable task = onNextPart;
+        onNextPart = null;
+        if (task != null && !isClosed) {
+            task.run();
+        }
     }
 
     public long heardAtMicros() {

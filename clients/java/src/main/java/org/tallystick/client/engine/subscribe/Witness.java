@@ -209,7 +209,7 @@ final class Witness {
     /** A new connection gets a moment for the first part to cross. */
     private boolean isHeldUpByTheLine(Race running, Link reader) {
         long ageMicros = scheduler.now() - running.atMicros;
-        return ageMicros < route.delay.longMessageMicros() && (reader.isReceiving() || ageMicros < RETRY_MICROS);
+        return ageMicros < route.delay.longMessageMicros() && (reader.isReceiving() || ageMicros < Math.max(RETRY_MICROS, route.delay.partMicros()));
     }
 
     /**
@@ -225,6 +225,15 @@ final class Witness {
                     }
                 })
                 .setIn(SLOW_RETRY_MICROS);
+    }
+
+    /** A member that was left for its silence was sending after all. The rest of its message would take the line from the next member's. */
+    private void onLatePart(Link left, Race ended) {
+        if (!route.uses(left) && fetcher.holds(ended.assignment) && ended.assignment.cursor.height() < ended.height) {
+            left.fail(Reason.FROZEN, "its message came too slowly");
+            onLeftInMidMessage(ended);
+            route.delay.onGapBeforeAPart(scheduler.now() - ended.atMicros);
+        }
     }
 
     private boolean isOpen(Race running) {
@@ -266,6 +275,8 @@ final class Witness {
             Link reader = route.reader();
             if (reader != null && reader.isReceiving()) {
                 onLeftInMidMessage(ended);
+            } else if (reader != null) {
+                reader.onNextPart(() -> onLatePart(reader, ended));
             }
             if (reason == Reason.STALE) {
                 // If the client or every member is too slow, none will do better, so it moves ever more rarely.

@@ -24,11 +24,13 @@ class SlowLineTest {
     private final App app = exchange.app();
 
     private Runnable eachSecond = () -> {};
+    private long betweenPartsMillis;
 
     private final class Line {
         private final List<ToClient> queued = new ArrayList<>();
         private List<ScriptedNode.Session> sending = List.of();
         private long arrivesAtMillis;
+        private long partAtMillis;
         private boolean isArriving;
 
         Line(ScriptedNode node, long crossingMillis) {
@@ -41,6 +43,7 @@ class SlowLineTest {
                 if (isLong && queued.isEmpty() && !isArriving) {
                     sending = List.copyOf(node.sessions);
                     arrivesAtMillis = exchange.wallMillis() + crossingMillis;
+ partAtMillis = exchange.wallMillis() + betweenPartsMillis;
                 }
                 return !isArriving && (isLong || !queued.isEmpty()) && queued.add(message) ? null : message;
             };
@@ -48,7 +51,7 @@ class SlowLineTest {
 
         void step() {
             if (!queued.isEmpty() && exchange.wallMillis() < arrivesAtMillis) {
-                sending.forEach(ScriptedNode.Session::sayPartOfAMessage);
+                if (exchange.wallMillis() >= partAtMillis) { partAtMillis += betweenPartsMillis; sending.forEach(ScriptedNode.Session::sayPartOfAMessage); }
             } else {
                 var arriving = List.copyOf(queued);
                 queued.clear();
@@ -102,6 +105,15 @@ class SlowLineTest {
 
     @Test
     void aMessageThatTakesOverAMinuteGetsThroughToo() {
+        theMessageGetsThrough(70_000);
+    }
+
+    /** A part is a whole TLS record, and a lost packet holds it up. Members that get 2, 8 and 32 s come first. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 3_000, 7_000})
+    void soDoesOneWhosePartsComeSecondsApart(int millis) {
+        betweenPartsMillis = millis;
+
         theMessageGetsThrough(70_000);
     }
 
