@@ -570,6 +570,9 @@ public final class SubscriberEngine {
     /** True if a partition that is not paused is not being served: it has stopped, it waits for something, or no member has taken it on. */
     public boolean isHeldUp() {
         return awaitsKey
+                || !awaitingTopic.isEmpty()
+                || !subscribing.isEmpty()
+                || !paused.containsAll(awaitingPartition.keySet())
                 || assignments.values().stream()
                         .anyMatch(one -> one.isActive()
                                 ? !one.fetcher.isServed(one)

@@ -59,6 +59,17 @@ class UnservedPartitionsTest {
     }
 
     @Test
+    void oneThatBeginsInAnOutageIsHeldUpUntilThatEnds() {
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        subscriber.subscribe(ScriptedExchange.FIRST.topic(), Start.beginning());
+        exchange.runFor(12_000);
+        assertThat(subscriber.isHeldUp()).isTrue();
+
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runUntil(() -> !subscriber.isHeldUp());
+    }
+
+    @Test
     void itIsHeldUpWhileNoMemberCanBeReached() {
         exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
         exchange.runFor(1_000);
