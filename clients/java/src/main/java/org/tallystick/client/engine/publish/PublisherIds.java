@@ -24,6 +24,9 @@ final class PublisherIds implements Sequencer.Ids {
     /** A session is its start time in milliseconds times this, plus a random part, so that two are hardly ever equal. */
     private static final int SESSIONS_PER_MILLI = 1 << 16;
 
+    /** These bits of a session are all 0 if its start {@linkplain Seniority#isWitnessedTwice is witnessed twice}. Any other is odd. */
+    private static final long DOUBT_BITS = 0xf;
+
     private final Scheduler scheduler;
     private final MemberClocks clocks;
     private final AppId app;
@@ -188,7 +191,15 @@ final class PublisherIds implements Sequencer.Ids {
 
     @Override
     public long firstSession() {
-        return isSessionFixed ? sessionPart : seniority.startMillis() * SESSIONS_PER_MILLI + sessionPart;
+        if (isSessionFixed) {
+            return sessionPart;
+        }
+        long session = seniority.startMillis() * SESSIONS_PER_MILLI + sessionPart;
+        return seniority.isWitnessedTwice() ? session & ~DOUBT_BITS : inDoubt(session);
+    }
+
+    private long inDoubt(long session) {
+        return ranksByStart ? session | 1 : session;
     }
 
     @Override
@@ -212,8 +223,8 @@ final class PublisherIds implements Sequencer.Ids {
      * highest session, and the app's next key then goes on in that. */
     @Override
     public long sessionAbove(long logged) {
-        long session =
-                Math.min(SliceHeader.NO_SESSION, logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI));
+        long session = Math.min(
+                SliceHeader.NO_SESSION, inDoubt(logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI)));
         hasReachedLastSession |= session == SliceHeader.NO_SESSION;
         return session;
     }
@@ -225,6 +236,6 @@ final class PublisherIds implements Sequencer.Ids {
 
     @Override
     public boolean isOfASuccessor(long session, long timeMillis) {
-        return seniority.isBefore(session / SESSIONS_PER_MILLI, timeMillis);
+        return seniority.isBefore(session / SESSIONS_PER_MILLI, (session & DOUBT_BITS) == 0, timeMillis);
     }
 }

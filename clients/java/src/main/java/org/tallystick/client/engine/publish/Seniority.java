@@ -26,6 +26,7 @@ final class Seniority {
     private long firstAcknowledgedMillis = Long.MAX_VALUE;
     private boolean hasAgreedWithALeader;
     private boolean isDisputed;
+    private boolean isWitnessedTwice;
 
     /** The latest start that was in the log before this publisher's first acknowledgement. */
     private long lastPredecessorMillis;
@@ -52,6 +53,11 @@ final class Seniority {
         return isDisputed;
     }
 
+    /** Whether this machine's clock and a quorum agree on the start. */
+    boolean isWitnessedTwice() {
+        return isWitnessedTwice;
+    }
+
     /** A clock that the members bear out is kept, since it is finer than a round trip. */
     void dateBy(QuorumTime members) {
         long earliest = members.earliestMillis() + startedAtMillis;
@@ -59,6 +65,8 @@ final class Seniority {
         boolean isBorneOut =
                 earliest <= ownStartMillis && ownStartMillis <= Math.min(latest, earliest + AGREEMENT_MILLIS);
         isDisputed = members.spreadMillis() > AGREEMENT_MILLIS;
+        isWitnessedTwice =
+                earliest - AGREEMENT_MILLIS <= ownStartMillis && ownStartMillis <= earliest + AGREEMENT_MILLIS;
         correctionMillis = isBorneOut ? 0 : earliest - ownStartMillis;
         latestStartMillis = Math.max(isBorneOut ? ownStartMillis : latest, members.fastestMillis() + startedAtMillis);
     }
@@ -70,7 +78,7 @@ final class Seniority {
     }
 
     /** @param timeMillis the certified time by which the other had a slice in the log */
-    boolean isBefore(long otherStartMillis, long timeMillis) {
+    boolean isBefore(long otherStartMillis, boolean isOtherWitnessedTwice, long timeMillis) {
         if (timeMillis <= firstAcknowledgedMillis) {
             lastPredecessorMillis = Math.max(lastPredecessorMillis, otherStartMillis);
         }
@@ -79,7 +87,11 @@ final class Seniority {
         }
         boolean isCredible = otherStartMillis != postdatedMillis
                 && otherStartMillis <= Math.min(timeMillis, nowMillis()) + AGREEMENT_MILLIS;
-        return (isCredible && Math.min(otherStartMillis, timeMillis) > latestStartMillis)
+        // A few fast members can have misdated a start, but hardly one that its own machine bears out.
+        long boundMillis = isWitnessedTwice && isOtherWitnessedTwice
+                ? Math.min(latestStartMillis, startMillis() + 2 * AGREEMENT_MILLIS)
+                : latestStartMillis;
+        return (isCredible && Math.min(otherStartMillis, timeMillis) > boundMillis)
                 || hadPublishedBefore(otherStartMillis, timeMillis, isCredible);
     }
 

@@ -256,7 +256,8 @@ public final class Link implements Network.Receiver {
 
     /** Whether a long message is arriving, behind which any pong or answer has to wait. */
     public boolean isReceiving() {
-        return scheduler.now() - partAtMicros < Math.max(SLOW_RETRY_MICROS, isInMidMessage() ? route.delay.partMicros() : 0);
+        return scheduler.now() - partAtMicros
+                < Math.max(SLOW_RETRY_MICROS, isInMidMessage() ? route.delay.partMicros() : 0);
     }
 
     private boolean isInMidMessage() {

@@ -209,7 +209,8 @@ final class Witness {
     /** A new connection gets a moment for the first part to cross. */
     private boolean isHeldUpByTheLine(Race running, Link reader) {
         long ageMicros = scheduler.now() - running.atMicros;
-        return ageMicros < route.delay.longMessageMicros() && (reader.isReceiving() || ageMicros < Math.max(RETRY_MICROS, route.delay.partMicros()));
+        return ageMicros < route.delay.longMessageMicros()
+                && (reader.isReceiving() || ageMicros < Math.max(RETRY_MICROS, route.delay.partMicros()));
     }
 
     /**

@@ -162,6 +162,19 @@ class RestartTest {
     }
 
     @Test
+    void oneMemberWhoseClockIsAheadDoesNotUnfenceTheEarlierProcess() {
+        exchange.home().clockErrorMillis = 25_000;
+        exchange.runFor(5_000);
+        PublisherEngine after = second.publisher();
+        exchange.await(after.send(text("a")));
+
+        assertThat(exchange.failureOf(before.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+
+        exchange.await(after.send(text("b")));
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
+    }
+
+    @Test
     void anEarlierProcessThatHasYetToPublishDoesNotFenceItsSuccessor() {
         PublisherEngine after = second.publisher();
         exchange.await(after.send(text("a")));

@@ -43,7 +43,7 @@ class SlowLineTest {
                 if (isLong && queued.isEmpty() && !isArriving) {
                     sending = List.copyOf(node.sessions);
                     arrivesAtMillis = exchange.wallMillis() + crossingMillis;
- partAtMillis = exchange.wallMillis() + betweenPartsMillis;
+                    partAtMillis = exchange.wallMillis() + betweenPartsMillis;
                 }
                 return !isArriving && (isLong || !queued.isEmpty()) && queued.add(message) ? null : message;
             };
@@ -51,7 +51,10 @@ class SlowLineTest {
 
         void step() {
             if (!queued.isEmpty() && exchange.wallMillis() < arrivesAtMillis) {
-                if (exchange.wallMillis() >= partAtMillis) { partAtMillis += betweenPartsMillis; sending.forEach(ScriptedNode.Session::sayPartOfAMessage); }
+                if (exchange.wallMillis() >= partAtMillis) {
+                    partAtMillis += betweenPartsMillis;
+                    sending.forEach(ScriptedNode.Session::sayPartOfAMessage);
+                }
             } else {
                 var arriving = List.copyOf(queued);
                 queued.clear();
