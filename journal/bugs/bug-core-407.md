@@ -1,4 +1,4 @@
-# CORE-407: a subscriber never gets past a batch that takes over a minute on its line (partly open)
+# CORE-407: a subscriber never gets past a batch that takes over a minute on its line
 
 A model that tested the core and had not written it found this, on four unchanged nodes and separate client processes.
 
@@ -16,5 +16,19 @@ A model that tested the core and had not written it found this, on four unchange
 
 **Cost.** A liar that trickles an answer keeps its connection for ten minutes, and not one. The client still asks others meanwhile.
 
-**Still open, with no test.** [A model that tested the fix](../testing-rot-in-a-journal.md) sent 1 MB over 128 kbit/s twice. Once it came after 149 s, and once not within 330 s.
-In that run the reader left members 28 times, the last because another had proved a greater height. No further fix has been tried.
+**That was not enough.** [A model that tested the fix](../testing-rot-in-a-journal.md) sent 1 MB over 128 kbit/s twice. Once it came after 149 s, and once not within 330 s.
+In that run the reader left members 28 times, the last because another had proved a greater height.
+
+**The second cause.** The client sees a message grow only by whole TLS records of 16 KiB. It allowed 1 s for the first and 2 s for each further one, and at 128 kbit/s one takes a second. A member that missed those times counted as frozen, so the next got no longer.
+It was also kept as a standby, where it went on sending its copy over the same line.
+
+**The second fix.** A part from a member that was left for its silence shows that the line is slow. That connection is closed, and the next member gets longer. From then on a part may take twice the longest gap that was seen, up to 20 s.
+`SlowLineTest#soDoesOneWhosePartsComeSecondsApart` fails without that. A member that truly freezes on such a line is noticed that much later.
+
+Four real nodes served 1 MB to `tally subscribe`, through a token bucket with queues of 50 ms to 2 s. Much of the time still goes to the tries of 2, 8, 32 and 128 s that are cut short.
+
+| Line | Before | After |
+|---|---|---|
+| 512 kbit/s | 49 s | 37 s |
+| 128 kbit/s | 121, 148 and 152 s | 124 s |
+| 64 kbit/s | Nothing in 330 s, with 30 changes of member | 334, 336 and 348 s, with five |

@@ -7,7 +7,7 @@
 **Cause.** A session was a start by the app's own clock. So a process overtook any session in a partition where it had logged nothing, because it might be a restart whose clock is behind.
 
 **Fix.** Before its first slice, a publisher dates its start by a quorum's clocks (`Seniority`, `QuorumTime`). It yields to a session that began, and was logged, after the latest date that any quorum can have given that start.
-It also yields to one that came after its own first acknowledgement, which holds while a member's clock is ahead. A register's writers take turns whenever they started, so they keep only the second rule.
+It also yields to one that came after its own first acknowledgement, which holds while a member's clock is ahead, [unless that member led the partition](bug-core-1401.md). A register's writers take turns whenever they started, so they keep only the second rule.
 
 **What failed.** The first fix had only the second rule, which says nothing of a process that has yet to publish, or of [a successor whose clock is behind](bug-lib-506.md).
 Before that rule asked for clocks that agree, a simulated storm fenced a lone process: its dead predecessor's clock had been ahead, and that one's last slice was logged late.
