@@ -84,6 +84,7 @@ public final class ProduceHandler {
     private final LateRequests lateRequests = new LateRequests();
     private final MovedKeys movedKeys;
     private final SecretReaders secretReaders;
+    private final FirstKeys firstKeys;
 
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread, Duration producerIdle) {
@@ -97,6 +98,7 @@ public final class ProduceHandler {
         this.producerIdle = producerIdle;
         this.movedKeys = new MovedKeys(producerIdle);
         this.secretReaders = new SecretReaders(app, claim);
+        this.firstKeys = new FirstKeys(app, thread);
     }
 
     public SecretReaders secretReaders() {
@@ -142,6 +144,7 @@ public final class ProduceHandler {
 
     /** One connection's produce requests. Its thread calls it. */
     public final class Connection {
+        private final String user;
         private final BatchIntake intake;
         private final Map<ApiMessage, CompletableFuture<Long>> unsent =
                 Collections.synchronizedMap(new IdentityHashMap<>());
@@ -156,6 +159,7 @@ public final class ProduceHandler {
         private final StepQueue order;
 
         private Connection(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow, GroupWaits waits) {
+            this.user = memory.user();
             this.waits = waits;
             this.itsThread = itsThread;
             this.intake = new BatchIntake(memory, app.policy().timestampLead(), itsThread);
@@ -273,6 +277,7 @@ public final class ProduceHandler {
             CompletableFuture<List<Receipt>> receipts = batch.isIdempotent()
                     ? publishOnce(partition, batch, allowed, call, answered)
                     : publishPlain(partition, batch, allowed, call, answered);
+            var _ = allowed.thenAccept(its -> firstKeys.onBatchFor(its, user, receipts));
             return receipts.thenApply(logged -> {
                 quorumOf(allowed.resultNow(), index).onHeard();
                 return logged;

@@ -366,7 +366,11 @@ final class GatewayRig implements AutoCloseable {
 
     /** The first member can have encrypted topics after that. */
     void announceKey() {
-        tally("keys announce --authority exchange/" + exchange.roster().memberName(0) + "/authority.key --roster "
+        announceKey(0);
+    }
+
+    void announceKey(int member) {
+        tally("keys announce --authority exchange/" + exchange.roster().memberName(member) + "/authority.key --roster "
                         + exchange.folder().rosterFile())
                 .finish()
                 .succeeded();
