@@ -1,4 +1,4 @@
-# CORE-804: a second recovery forgot what the first gave up
+# CORE-804: a second recovery forgot what the first gave up (open beyond 100,000 bases)
 
 **Found by.** A model that tested the fixes of recoveries and had not written them. It saw this once on real processes.
 
@@ -12,9 +12,17 @@ The signer's own copy of that recovery's folder, which the guide has every membe
 **What was weighed,** on paper. The plan could give up all that was certified before the unknown recovery, but that loses the true history too. It could infer the bases from the supplied log, but a certificate from before the recovery may
 lie above the last such one that is supplied, and a trimmed log shows none. Readers at true positions would then stop with a false `DIVERGED`.
 
-**Limit.** If every disk and every member's folder has lost the proof, the bases no longer exist anywhere. `--without-earlier` then lets five authorities each choose the log over that risk, as `--without` lets them choose a loss.
-They must do the same once the earlier recoveries together exceed the 100,001 bases that a plan has room for, which used to pass in silence.
+**A second fix.** `--without-earlier` at first signed a plan that simply lacked the unproven recovery, which left the bug to a choice. It now has the planner infer the bases after all, in `Seams`.
+The last certificate that a supplied log has before that recovery's views is of a kept batch, so as a base it gives up all that the true one did. If any partition does not show such a place, nobody can sign, with or without the option.
+
+That costs availability, where every disk and every folder has lost the proof. A reader that has stood still since the earlier recovery may get messages again or stop with `DIVERGED`, as was weighed above, since a store keeps one certificate for up to 256 batches. Members may have to report again from empty folders and supply their whole logs.
+If three node keys have changed since, the old certificates' views prove nothing, and those logs cannot be kept at all. An inferred account may also differ from the true one, so a third recovery that is shown both needs the second's folder.
+
+**What remains.** A plan has room for 100,001 bases of earlier recoveries, so that a survey fits a frame. That is sixteen recoveries at 6,000 partitions, and two at 50,000. `--without-earlier` still leaves the older ones out.
+To refuse would end such a group for good, with no liar. To state that they kept nothing would make true history unreadable while it is retained. Neither was built.
 
 **Cost.** A further kind of part in a supply, and `sign` reads each supply twice.
 
 **Tests.** `RecoverCommandTest#noPlanIsSignedWithoutProofOfWhatAnEarlierRecoveryKept`, and in `LostBranchTest`, `aPlanGivesItUpThoughNoReportRemembersTheFirstRecovery` and `aPlanSaysSoIfItsOnlySupplierHidesTheFirstRecovery`.
+The second fix has `aPlanThatDoesWithoutAnyProofOfTheFirstRecoveryGivesItUpAllTheSame`, which has the inputs and the demand of the first marked test. `RecoverCommandTest` enacts such a plan on real processes.
+`aThirdRecoveryGivesItUpThoughTheSecondHadAllThePartitionsThatAGroupCanHave` is marked for what remains.

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,12 +73,13 @@ final class RecoverSignCommand implements Callable<Integer> {
             description = "Your own copy of an earlier recovery's folder, if nothing else proves what that kept.")
     private List<Path> earlier = new ArrayList<>();
 
-    // Off by default, because what an earlier recovery gave up may then pass as kept. It lets a recovery go ahead
-    // when every proof of that one is gone, so use it only then. The gain was not measured. See
+    // Off by default, because a reader that has stood still since the earlier recovery may have to be reset. It lets a
+    // recovery go ahead when every proof of that one is gone, so use it only then. The gain was not measured. See
     // journal/bugs/bug-core-804.md.
     @Option(
             names = "--without-earlier",
-            description = "Sign although no member has that folder. Readers may then be served what it gave up.")
+            description =
+                    "Sign although no member has that folder. What it kept is then worked out from the supplied batches.")
     private boolean doesWithoutEarlier;
 
     @Option(names = "--check", description = "Only show the plan, to compare its fingerprint with the other members.")
@@ -89,7 +91,12 @@ final class RecoverSignCommand implements Callable<Integer> {
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
         int signer = GovernanceOptions.memberOf(authority, authorityFile, roster);
         var review = new RecoveryReview(
-                folder, group -> withGroup(roster, group), signer, RecoveryReceipts.in(folder, roster), earlier);
+                folder,
+                group -> withGroup(roster, group),
+                signer,
+                RecoveryReceipts.in(folder, roster),
+                earlier,
+                doesWithoutEarlier);
         review.receiptsLeftOut().forEach(RecoveryReceipts::leaveOut);
         if (!review.isApproved()) {
             review.copiesNotCounted().forEach(problem -> System.err.println(SafeText.printable(problem + ".")));
@@ -152,10 +159,12 @@ final class RecoverSignCommand implements Callable<Integer> {
 
     /** It comes first, since a false account of an earlier recovery makes honest members seem to be at fault. */
     private void requireEarlierSettled(RecoveryReview review) {
-        if (!review.unsettled().isEmpty() && !doesWithoutEarlier && !review.isApproved()) {
+        Set<Long> lacking = doesWithoutEarlier ? review.unknown() : review.unsettled();
+        if (!lacking.isEmpty() && !review.isApproved()) {
             throw new CommandException(
                     "Nothing was signed, because the plan may pass off as kept what an earlier recovery gave up. It lacks the proof of recovery "
-                            + review.unsettled().stream().map(String::valueOf).collect(Collectors.joining(" and "))
+                            + lacking.stream().map(String::valueOf).collect(Collectors.joining(" and "))
+                            + (doesWithoutEarlier ? ", and the supplied batches do not show where that began" : "")
                             + ". Get every member's report and supply, or add --earlier with your own copy of that recovery's folder."
                             + " If no member has it, see docs/guides/recovery.md.");
         }

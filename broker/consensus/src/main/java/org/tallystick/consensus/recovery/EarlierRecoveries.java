@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -19,7 +21,7 @@ import org.tallystick.ledger.roster.Roster;
 /**
  * What is known of the recoveries before the one that is being planned. With false bases, or with none, a plan would pass off what
  * was lost as kept (P2). An account is <i>proven</i> if the signer has it from a plan that it knows to be enacted. Otherwise it takes a
- * quorum of authority keys in use, or f + 1 reports. Failing all that, one that retired keys have signed is the best guess.
+ * quorum of authority keys in use, or f + 1 reports. Retired keys prove nothing, since they may have leaked.
  */
 final class EarlierRecoveries {
     private final Roster roster;
@@ -28,7 +30,6 @@ final class EarlierRecoveries {
     private final Map<Integer, RecoveryBases> stated = new TreeMap<>();
     private final List<RecoveryBases> approved = new ArrayList<>();
     private final List<RecoveryBases> signed = new ArrayList<>();
-    private final List<RecoveryBases> signedWithRetiredKeys = new ArrayList<>();
 
     EarlierRecoveries(Roster roster, int group, int number) {
         this.roster = roster;
@@ -46,8 +47,6 @@ final class EarlierRecoveries {
     void add(SignedRecovery shown) {
         if (shown.signersInUse(roster, group) >= roster.group(group).quorum()) {
             signed.add(shown.bases());
-        } else if (shown.wasSignedByAQuorum(roster, group)) {
-            signedWithRetiredKeys.add(shown.bases());
         }
     }
 
@@ -55,47 +54,62 @@ final class EarlierRecoveries {
         approved.add(bases);
     }
 
-    /** By number, the bases of each recovery that has one best account. There is no plan that rests on a recovery with two. */
+    /** By number, the bases of each recovery that has one proven account. There is no plan that rests on a recovery with two. */
     Map<Long, RecoveryBases> undisputed() {
         var undisputed = new TreeMap<Long, RecoveryBases>();
         for (long recovery = 1; recovery < number; recovery++) {
-            List<RecoveryBases> best = bestOf(recovery);
-            if (best.size() == 1) {
-                undisputed.put(recovery, best.getFirst());
+            List<RecoveryBases> proven = provenOf(recovery);
+            if (proven.size() == 1) {
+                undisputed.put(recovery, proven.getFirst());
             }
         }
         return undisputed;
     }
 
     /**
+     * The recoveries that a plan's bases descend from.
+     *
+     * @param unsettled those that are not stated as they were signed: for lack of proof, or of room
+     * @param unknown those that are neither proven nor inferred. No plan that descends from one may be signed
+     */
+    record Line(List<RecoveryBases> stated, Set<Long> unsettled, Set<Long> unknown) {}
+
+    /**
      * The recoveries in whose views these bases lie, and so on back, as far as they are known and there is room.
      *
-     * @param unsettled is told the number of each that is left out, or is only a guess
+     * @param seams if given, what stands in for a recovery that is not proven
      */
-    List<RecoveryBases> behind(List<RecoveryBases.Base> bases, LongConsumer unsettled) throws InvalidProofException {
-        var earlier = new ArrayList<RecoveryBases>();
-        var wanted = new TreeSet<Long>();
-        bases.forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
+    Line behind(List<RecoveryBases.Base> bases, @Nullable Seams seams) throws InvalidProofException {
+        var line = new Line(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
+        var wanted = new TreeMap<Long, Set<Integer>>();
+        Consumer<RecoveryBases.Base> want =
+                base -> wanted.computeIfAbsent(LeaderSchedule.recoveryOf(base.view()), _ -> new TreeSet<>())
+                        .add(base.partition());
+        bases.forEach(want);
         int room = RecoveryBases.MAX_BASES;
-        for (Long next = wanted.lower((long) number); next != null && next > 0; next = wanted.lower(next)) {
-            List<RecoveryBases> best = bestOf(next);
+        for (Long next = wanted.lowerKey((long) number); next != null && next > 0; next = wanted.lowerKey(next)) {
+            List<RecoveryBases> proven = provenOf(next);
             check(
-                    best.size() <= 1,
+                    proven.size() <= 1,
                     "the reports disagree about what recovery " + next
                             + " kept, so some of them are false. The sides are "
                             + accountsOf(next).values() + ". See docs/guides/recovery.md");
-            boolean isTaken = !best.isEmpty() && best.getFirst().weight() <= room;
-            if (!isTaken || provenOf(next).isEmpty()) {
-                unsettled.accept(next);
+            RecoveryBases found = proven.isEmpty() ? null : proven.getFirst();
+            if (found == null && seams != null) {
+                found = seams.basesOf(next, wanted.getOrDefault(next, Set.of()));
             }
-            if (isTaken) {
-                RecoveryBases found = best.getFirst();
+            if (proven.isEmpty() || proven.getFirst().weight() > room) {
+                line.unsettled.add(next);
+            }
+            if (found != null && found.weight() <= room) {
                 room -= found.weight();
-                earlier.add(found);
-                found.bases().forEach(base -> wanted.add(LeaderSchedule.recoveryOf(base.view())));
+                line.stated.add(found);
+                found.bases().forEach(want);
+            } else if (proven.isEmpty()) {
+                line.unknown.add(next);
             }
         }
-        return earlier;
+        return line;
     }
 
     /** Each with the members that give it. */
@@ -105,11 +119,6 @@ final class EarlierRecoveries {
                 .ifPresent(account -> accounts.computeIfAbsent(account, _ -> new ArrayList<>())
                         .add(roster.memberName(member))));
         return accounts;
-    }
-
-    private List<RecoveryBases> bestOf(long recovery) {
-        List<RecoveryBases> proven = provenOf(recovery);
-        return proven.isEmpty() ? accountsIn(signedWithRetiredKeys, recovery) : proven;
     }
 
     private List<RecoveryBases> provenOf(long recovery) {

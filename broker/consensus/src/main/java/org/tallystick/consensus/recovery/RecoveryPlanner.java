@@ -59,7 +59,8 @@ public final class RecoveryPlanner {
      * @param unsupplied the members whose reports prove more than the plan keeps
      * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, or hold a lost topic, and so cannot enact the plan
      * @param unproven the members whose reports claim more than the plan keeps, on the word of retired keys
-     * @param unsettled the earlier recoveries that the kept logs descend from, and whose losses the plan may pass off as kept
+     * @param unsettled the earlier recoveries that the kept logs descend from, and that the plan does not state as they were signed
+     * @param unknown those of them that it could not infer either, so that it must not be signed
      */
     public record Outcome(
             RecoveryPlan plan,
@@ -68,7 +69,8 @@ public final class RecoveryPlanner {
             Set<Integer> unsupplied,
             Set<Integer> strayed,
             Set<Integer> unproven,
-            Set<Long> unsettled) {}
+            Set<Long> unsettled,
+            Set<Long> unknown) {}
 
     /** One member's verified claim, and how far its supplied batches lead on from the floor. */
     private static final class Holding {
@@ -214,6 +216,7 @@ public final class RecoveryPlanner {
     private final Map<Integer, RecoveryPlan.Reporter> reporters = new TreeMap<>();
     private final Map<Integer, List<Holding>> holdings = new TreeMap<>();
     private final EarlierRecoveries earlier;
+    private @Nullable Seams seams;
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
 
     /** Those whose certificates stand alone, and so prove their views. */
@@ -353,11 +356,28 @@ public final class RecoveryPlanner {
                     all.stream()
                             .filter(other -> other.isContradictedBy(next.range().batches()))
                             .forEach(other -> holding.contradicted.add(other.member));
-                    holding.onSupplied(next.range(), verifier.withoutNeedlessAnchor(next.range()), undisputed());
+                    QuorumProof certificate = verifier.withoutNeedlessAnchor(next.range());
+                    noteSeam(holding, next.jumpFrom(head) == null ? reached : null, certificate);
+                    holding.onSupplied(next.range(), certificate, undisputed());
                 } else {
                     holding.onPassedOver(verifier.withoutNeedlessAnchor(next.range()));
                 }
             }
+        }
+    }
+
+    private void noteSeam(Holding holding, @Nullable CertifiedHeader before, QuorumProof after)
+            throws InvalidProofException {
+        int partition = after.leaf().partition();
+        long recovery = LeaderSchedule.recoveryOf(after.leaf().view());
+        if (seams != null && recovery > (before == null ? 0 : before.recovery())) {
+            Leaf last = before == null
+                    ? emptyBase(partition).leaf
+                    : before.certificate().leaf();
+            boolean isRanked = before == null
+                    || (NodeReport.Claim.hasAnHonestVote(before.certificate(), verifier, group)
+                            && holding.way.leadsTo(last, undisputed()));
+            seams.add(recovery, partition, isRanked && after.anchor() == null ? last : null);
         }
     }
 
@@ -393,6 +413,11 @@ public final class RecoveryPlanner {
     /** Takes, before any batches, the last recovery of a folder that supplies. Its member may have reported from another. */
     public void addEarlier(SignedRecovery shown) {
         earlier.add(shown);
+    }
+
+    /** Call it before any batches. The supplied logs then stand in for an earlier recovery that is not proven: see {@link Seams}. */
+    public void inferEarlier() {
+        seams = new Seams();
     }
 
     /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss, or that a lock is false. */
@@ -480,9 +505,8 @@ public final class RecoveryPlanner {
             addLostGovernance(governance.leaf, Math.max(namedHeight, governanceInReceipts), losses);
         }
         long lostHeight = group == GroupTree.ROOT && namedHeight > governance.leaf.height() ? namedHeight : 0;
-        var unsettled = new TreeSet<Long>();
-        var kept = new RecoveryBases(
-                number, bases, earlier.behind(bases, unsettled::add), lostHeight, roster.keyEpoch(group));
+        EarlierRecoveries.Line line = earlier.behind(bases, seams);
+        var kept = new RecoveryBases(number, bases, line.stated(), lostHeight, roster.keyEpoch(group));
         requireNoLostHeadPassesAsKept(kept);
         var plan = new RecoveryPlan(
                 group,
@@ -496,7 +520,8 @@ public final class RecoveryPlanner {
             requireChangeKept(epoch, governance.leaf, governance.epoch);
         }
         strayed.addAll(strayedFrom(kept));
-        return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept), unsettled);
+        return new Outcome(
+                plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept), line.unsettled(), line.unknown());
     }
 
     private void closeGapsAtFloor(List<Holding> all) {

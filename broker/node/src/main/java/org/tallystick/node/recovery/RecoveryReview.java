@@ -53,10 +53,16 @@ public final class RecoveryReview {
      * @param rosterWith gives the roster with the groups up to the one named
      * @param receipts by their files
      * @param earlier the signer's own copies of the folders of enacted recoveries, which it trusts
+     * @param infersEarlier whether the supplied logs may stand in for an earlier recovery that nothing proves
      * @throws ConfigException if the signer's own report is missing or wrong
      */
     public RecoveryReview(
-            Path path, IntFunction<Roster> rosterWith, int signer, Map<Path, ShownReceipt> receipts, List<Path> earlier)
+            Path path,
+            IntFunction<Roster> rosterWith,
+            int signer,
+            Map<Path, ShownReceipt> receipts,
+            List<Path> earlier,
+            boolean infersEarlier)
             throws IOException {
         var founding = new RecoveryFolder(path, rosterWith.apply(0));
         NodeReport own = ownReport(founding, signer);
@@ -76,6 +82,8 @@ public final class RecoveryReview {
         planner = new RecoveryPlanner(then, own.group(), own.number());
         if (vouched != null) {
             planner.addApproved(vouched.bases());
+        } else if (infersEarlier) {
+            planner.inferEarlier();
         }
         for (Path kept : earlier) {
             planner.addApproved(enactedFrom(kept, own));
@@ -264,7 +272,12 @@ public final class RecoveryReview {
         return outcome.strayed();
     }
 
-    /** The numbers of the earlier recoveries whose losses the plan may pass off as kept. */
+    /** The numbers of the earlier recoveries that are neither proven nor inferred. The plan could pass off their losses as kept. */
+    public Set<Long> unknown() {
+        return outcome.unknown();
+    }
+
+    /** The numbers of the earlier recoveries that the plan does not state as they were signed. */
     public Set<Long> unsettled() {
         return outcome.unsettled();
     }

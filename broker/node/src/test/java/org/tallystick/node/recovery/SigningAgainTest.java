@@ -125,7 +125,7 @@ class SigningAgainTest {
     }
 
     private RecoveryReview review(int signer) throws IOException {
-        return new RecoveryReview(path, _ -> roster, signer, Map.of(), List.of());
+        return new RecoveryReview(path, _ -> roster, signer, Map.of(), List.of(), false);
     }
 
     private RecoveryFolder folder() {

@@ -296,7 +296,8 @@ class RecoverCommandTest {
         Files.move(dataOf(0), folder.resolve("backup-0"));
         FIVE.forEach(member -> exchange.node(member).wipe());
         report(2, FIVE);
-        restore(List.of(0));
+        Files.move(dataOf(0), folder.resolve("reported-0"));
+        Files.move(folder.resolve("backup-0"), dataOf(0));
         onNode("supply", 0).succeeded();
         String check = without(LAST_TWO) + " --check";
         String plan = sign(1, check).succeeded().out();
@@ -306,7 +307,14 @@ class RecoverCommandTest {
         sign(1, check).failedSaying("the proof of recovery 1", "--earlier");
         sign(1, check + " --earlier recovery").failedSaying("not the folder of an earlier recovery");
         assertThat(sign(1, check + " --earlier recovery-1").succeeded().out()).isEqualTo(plan);
-        assertThat(sign(1, check + " --without-earlier").succeeded().out()).isNotEqualTo(plan);
+
+        Files.move(dataOf(0), folder.resolve("old-0"));
+        Files.move(folder.resolve("reported-0"), dataOf(0));
+        FIVE.forEach(
+                member -> sign(member, without(LAST_TWO) + " --without-earlier").succeeded());
+        enactAndStart(FIVE);
+        publish("third").succeeded();
+        assertThat(read(" --only-member " + nameOf(1))).containsSubsequence("first", "second");
     }
 
     private static void dropFirstPart(Path supply) throws IOException {
@@ -433,7 +441,12 @@ class RecoverCommandTest {
         for (int member : List.of(0, 1)) {
             DamagedFiles.assertEachIsNamed(recovery.resolve(nameOf(member) + ".report"), () -> {
                 var review = new RecoveryReview(
-                        recovery, group -> CharterFile.addTo(exchange.roster(), folder, group), 0, Map.of(), List.of());
+                        recovery,
+                        group -> CharterFile.addTo(exchange.roster(), folder, group),
+                        0,
+                        Map.of(),
+                        List.of(),
+                        false);
                 return review.shortcomings().toString();
             });
         }
