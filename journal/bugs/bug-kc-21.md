@@ -12,4 +12,9 @@
 
 **Cost.** If the successor dies in its turn, the older process has lost 10 s. An ID gets one turn in two minutes, so that a liar gains little by showing old slices again. A lying home can still pass the older process's slices on.
 
+**An attempt at that, which failed.** Every member that knew of the turn refused the older process's slices, also those from peers. The test with a lying home then passed.
+But a liar that showed the successor's slices only to the leader got it deposed within 5 s, since the others waited for what it refused. It could do that with an app of its own, in any partition to which it may publish.
+A leader can give way only if all know of the turn, which takes a new kind of entry in the log.
+
 **Tests.** `RestartedPublisherTest`. It replaces a marked test that ran against scripted members, where no change of the nodes could show.
+`#norDoesOneWhoseHomeIgnoresTheSuccessorsTurn` is marked, and `#aTurnThatIsShownOnlyToTheLeaderDoesNotDeposeIt` fails under that attempt.

@@ -21,6 +21,25 @@ Nothing leaked then, and 27 other tests of `EncryptedTopicTest` passed. But both
 - A list with single apps could never be used again.
 
 **What a fix would take.** A revoked app knows the topic's present key, and every secret that its member's apps share. So each later key must be wrapped for something that differs between those apps. Their own keys are not in the governance log, since issuing needs no network, and 2,200 apps would take 176 KB in each grant.
-A tree of keys in each profile would need only a few KB for a revocation. But it takes new profiles for all apps, and every owner's offline key after each reader's revocation, or else a new kind of record in which publishers choose the keys. Neither has been built.
+
+**A second attempt, with a tree of keys.** The hash of an app's name picked a leaf in a tree of depth 32, whose keys followed from the authority key. A new profile held the keys on its path.
+To revoke, the member announced a new wrapping key, with its secret encrypted under each subtree that has no revoked leaf. That needed no vote. It was built for a reading member, and run against scripted nodes.
+
+| Who opens a message that is sent | The revoked app | Another new profile | A profile of the previous release |
+|---|---|---|---|
+| Two minutes after that announcement | **Yes** | Yes | Yes |
+| After the owner's next grant | No | Yes | **No**, and it cannot publish |
+
+It was not kept, for these reasons.
+
+- The leak went on until each owner had fetched its offline key, as it does with today's remedy. To stop publishers meanwhile is the first attempt again.
+- A revocation followed by a rival's grant stopped all of that member's existing apps.
+- The announcement took 1,231 bytes for one revoked name, 8,367 for nine and 78,159 for a hundred, where a record may have 8 KiB. It must leave out all of them each time, since one thief may have two profiles. Subset differences would be shorter, with larger profiles.
+- It did nothing for an unlisted app, nor for one of the owner's, which can derive the topic's later keys from the secret that it has.
+
+**Why existing profiles cannot be helped.** An app that has never connected must be able to read from any one member, with nobody else at hand. Nothing in the log can then depend on its own keys, and its only other secret is one that the revoked app has too. So whatever opens a message for the one opens it for the other.
+A fix must give up old profiles, or reading from any one member. In the latter case each member's own node could hand the keys to its apps.
+
+To spare the owners, the revoking member could hand out the topic's next key itself. But nobody can check what was wrapped for others, so a lying reader could make honest publishers' messages unreadable. Each publishing member would need keys of its own, which has not been built.
 
 **Marked tests.** `EncryptedTopicTest#aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn` and `#anAppThatIsNoLongerListedOpensNoLaterMessage`.

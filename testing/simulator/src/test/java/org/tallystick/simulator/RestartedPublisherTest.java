@@ -62,6 +62,33 @@ class RestartedPublisherTest extends SevenMemberStory {
         anEarlierProcessThatNeverPausesDoesNotKeepItsSuccessorWaiting(true);
     }
 
+    /** The other members know of no turn, so they would blame a leader that gave way. */
+    @Test
+    void aTurnThatIsShownOnlyToTheLeaderDoesNotDeposeIt() {
+        int leader = exchange.leaderOf(releases.partitionId(0));
+        exchange.member(INSURER).setBehaviour(new Behaviour() {
+            @Override
+            public List<PeerMessage> say(int peer, PeerMessage message) {
+                return peer != leader && message instanceof Relay ? List.of() : List.of(message);
+            }
+        });
+        var shown = new HashSet<Relay>();
+        exchange.network().block((from, to, message) -> {
+            if (from.member() == INSURER && message instanceof Relay relay) {
+                shown.add(relay);
+            }
+            return false;
+        });
+        TestPublisher successor = startSuccessor(ClientOptions.DEFAULT.withOnlyMember(INSURER));
+        tickUntil(() -> shown.size() >= 2, 10 * SECOND);
+        successor.process.kill();
+
+        tickUntil(() -> exchange.leaderOf(releases.partitionId(0)) != leader, 5 * SECOND);
+
+        assertThat(shown).hasSizeGreaterThan(1);
+        assertThat(exchange.leaderOf(releases.partitionId(0))).isEqualTo(leader);
+    }
+
     @Test
     void aSuccessorThatDiesInItsTurnCostsTheEarlierProcessOnlyTime() {
         var shown = new HashSet<Relay>();
