@@ -81,6 +81,7 @@ import org.tallystick.ledger.governance.Right;
 public final class GroupCoordinator {
     private static final int MAX_GROUPS = 2000;
     private static final int MAX_NAME_LENGTH = 255;
+    private static final String UNKNOWN_GROUP = "Dead";
     private static final long TICK_MILLIS = 100;
     private static final int TICKS_PER_RENEWAL_CHECK = 10;
     private static final int MAX_TRACES = Note.CONSUMERS.maxBytes / ConsumerTrace.BYTES;
@@ -175,7 +176,7 @@ public final class GroupCoordinator {
         List<String> clusters = request.data().topics().stream()
                 .flatMap(topic -> MirrorMakerIds.clusterCheckpointedIn(topic.name()).stream())
                 .toList();
-        if (clusters.isEmpty() || MirrorMakerIds.movesGroups(clientId)) {
+        if (clusters.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         return claim.standsBy()
@@ -517,9 +518,9 @@ public final class GroupCoordinator {
 
     private CompletableFuture<DescribedGroup> describe(String name, Caller caller) {
         return describe(name)
-                .thenCombine(
-                        OffsetStore.forConsumers(movedGroups.onDescribed(name, caller.clientId)),
-                        (described, _) -> described);
+                .thenCompose(described -> OffsetStore.forConsumers(movedGroups.onDescribed(
+                                name, caller.clientId, described.groupState().equals(UNKNOWN_GROUP)))
+                        .thenApply(_ -> described));
     }
 
     private CompletableFuture<DescribedGroup> describe(String name) {
@@ -530,7 +531,7 @@ public final class GroupCoordinator {
                 : offsetStore
                         .read(name)
                         .thenApply(saved -> saved.bookmarks().byPartition().isEmpty()
-                                ? described.setGroupState("Dead")
+                                ? described.setGroupState(UNKNOWN_GROUP)
                                 : described);
     }
 

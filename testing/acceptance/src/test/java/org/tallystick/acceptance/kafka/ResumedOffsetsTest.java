@@ -384,6 +384,38 @@ class ResumedOffsetsTest {
         assertThatAMovedGroupStartsAtTheCopies("copier", "mover");
     }
 
+    /** MirrorMaker describes no group that lacks a commit. */
+    @Test
+    void soDoesAGroupThatOnlyItsOperatorHasLookedForDuringAMove() throws Exception {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile);
+                var copier = new KafkaProducer<>(
+                        settingsOf("connector-producer-MirrorSourceConnector-0"),
+                        new StringSerializer(),
+                        new StringSerializer());
+                var mover = Admin.create(
+                        settingsOf("customs->exchange|MirrorCheckpointConnector|checkpoint-target-admin"));
+                var operator = Admin.create(settingsOf("adminclient-1"))) {
+            copier.send(new ProducerRecord<>(ORDERS.topic(), "unread")).get();
+            operator.describeConsumerGroups(List.of(GROUP)).all().get();
+            createTheTopicOfCheckpoints(mover);
+            assertThat(resumedOffset(ORDERS)).as("of a new group").isEqualTo(-1);
+
+            operator.describeConsumerGroups(List.of(GROUP)).all().get();
+        }
+
+        try (var _ = gatewayOf(profile)) {
+            assertThat(resumedOffset(ORDERS)).isZero();
+        }
+    }
+
+    private void createTheTopicOfCheckpoints(Admin mover) throws Exception {
+        mover.createTopics(
+                        List.of(new NewTopic(exchange.roster().memberName(0) + ".checkpoints.internal", 1, (short) 1)))
+                .all()
+                .get();
+    }
+
     /** Returns the offset that it is given in a topic that is no copy. */
     private long assertThatAMovedGroupStartsAtTheCopies(String producerId, String adminId) throws Exception {
         var notCopied = new TopicPartition("native", 0);
@@ -398,10 +430,7 @@ class ResumedOffsetsTest {
                     .as("of a group that the old cluster does not have")
                     .isEqualTo(-1);
 
-            admin.createTopics(List.of(
-                            new NewTopic(exchange.roster().memberName(0) + ".checkpoints.internal", 1, (short) 1)))
-                    .all()
-                    .get();
+            createTheTopicOfCheckpoints(admin);
             admin.describeConsumerGroups(List.of(GROUP)).all().get();
         }
 
