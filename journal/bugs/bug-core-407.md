@@ -30,5 +30,5 @@ Four real nodes served 1 MB to `tally subscribe`, through a token bucket with qu
 | Line | Before | After |
 |---|---|---|
 | 512 kbit/s | 49 s | 37 s |
-| 128 kbit/s | 121, 148 and 152 s | 124 s |
-| 64 kbit/s | Nothing in 330 s, with 30 changes of member | 334, 336 and 348 s, with five |
+| 128 kbit/s | 121, 148 and 152 s | 124, 126 and 136 s |
+| 64 kbit/s | Nothing in 330 s or in 600 s, with 30 and 56 changes of member | 334, 336 and 348 s, with five |
