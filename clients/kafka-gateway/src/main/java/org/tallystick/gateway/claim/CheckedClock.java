@@ -61,6 +61,14 @@ public final class CheckedClock {
         return write == null ? millis() : Math.max(millis(), certifiedMillis(write));
     }
 
+    /**
+     * The date by which a record's timestamp is too far ahead. That refusal is final, so a clock that has leapt forward since the last write is
+     * believed, as its machine may have been suspended.
+     */
+    public long millisForTimestamps() {
+        return wasAhead ? latestMillis() : Math.max(machineMillis.getAsLong(), latestMillis());
+    }
+
     private boolean isAhead(long ownMillis, Write write) {
         return ownMillis > write.certifiedMillis + millisSince(write.beganAtNanos) + GatewayApp.CLOCKS_APART_MILLIS;
     }

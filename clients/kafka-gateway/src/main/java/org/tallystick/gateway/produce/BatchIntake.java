@@ -3,6 +3,7 @@ package org.tallystick.gateway.produce;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.internal.BaseRecords;
@@ -19,13 +20,15 @@ import org.tallystick.gateway.wire.TimestampLead;
 final class BatchIntake {
     private final MemoryShare memory;
     private final TimestampLead lead;
+    private final LongSupplier clockMillis;
     private final ScheduledExecutorService thread;
     private CompletableFuture<Boolean> taken = CompletableFuture.completedFuture(false);
     private boolean isClosed;
 
-    BatchIntake(MemoryShare memory, TimestampLead lead, ScheduledExecutorService thread) {
+    BatchIntake(MemoryShare memory, TimestampLead lead, LongSupplier clockMillis, ScheduledExecutorService thread) {
         this.memory = memory;
         this.lead = lead;
+        this.clockMillis = clockMillis;
         this.thread = thread;
     }
 
@@ -46,7 +49,7 @@ final class BatchIntake {
             var _ = thread.schedule(() -> waited.complete(null), waitNanos, TimeUnit.NANOSECONDS);
             return waited.thenCompose(_ -> take(records, sender, deadline, mayWait));
         }
-        long latestMillis = lead.latestAt(System.currentTimeMillis());
+        long latestMillis = lead.latestAt(clockMillis.getAsLong());
         IncomingBatch batch = IncomingBatch.of(records, sender, latestMillis, memory.unpacking());
         if (batch.refusal() != null) {
             return CompletableFuture.completedFuture(batch);

@@ -36,6 +36,7 @@ import org.tallystick.ledger.log.Limits;
  *
  * @param contents empty if it was not unpacked
  * @param refusal why not. Its producer may send it again under the same numbers, whole or split, so those still count
+ * @param mayChange whether its client may have sent these records before with other timestamps, or to other partitions
  */
 record IncomingBatch(
         long producerId,
@@ -44,7 +45,8 @@ record IncomingBatch(
         List<Content> contents,
         int bytes,
         ClientSoftware sender,
-        @Nullable ApiException refusal) {
+        @Nullable ApiException refusal,
+        boolean mayChange) {
     /** Bounds what a few compressed bytes can unpack to. */
     static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
 
@@ -59,6 +61,23 @@ record IncomingBatch(
 
     IncomingBatch(long producerId, short epoch, int firstSequence, List<Content> contents, int bytes) {
         this(producerId, epoch, firstSequence, contents, bytes, ClientSoftware.UNNAMED, null);
+    }
+
+    IncomingBatch(
+            long producerId,
+            short epoch,
+            int firstSequence,
+            List<Content> contents,
+            int bytes,
+            ClientSoftware sender,
+            @Nullable ApiException refusal) {
+        this(producerId, epoch, firstSequence, contents, bytes, sender, refusal, sender == ClientSoftware.UNNAMED);
+    }
+
+    IncomingBatch from(UnnamedLibrary library) {
+        return library == UnnamedLibrary.PYTHON
+                ? new IncomingBatch(producerId, epoch, firstSequence, contents, bytes, sender, refusal, false)
+                : this;
     }
 
     boolean isIdempotent() {
@@ -215,9 +234,7 @@ record IncomingBatch(
 
     /** kafkajs deals records without a key out anew at each try. */
     boolean mayHaveMovedIn(Topic topic) {
-        return sender == ClientSoftware.UNNAMED
-                && topic.partitionCount() > 1
-                && contents.stream().anyMatch(content -> content.key() == null);
+        return mayChange && topic.partitionCount() > 1 && contents.stream().anyMatch(content -> content.key() == null);
     }
 
     private static long producerOf(DefaultRecordBatch batch) {

@@ -65,6 +65,7 @@ public final class ProduceHandler {
     /** What the batches of one request share. */
     private record Call(
             ClientSoftware software,
+            UnnamedLibrary library,
             String clientId,
             Deadline deadline,
             MovedRetries.Request moves,
@@ -162,7 +163,8 @@ public final class ProduceHandler {
             this.user = memory.user();
             this.waits = waits;
             this.itsThread = itsThread;
-            this.intake = new BatchIntake(memory, app.policy().timestampLead(), itsThread);
+            this.intake = new BatchIntake(
+                    memory, app.policy().timestampLead(), claim.clock()::millisForTimestamps, itsThread);
             this.inflow = inflow;
             this.plainOrder = plain.connect(inflow::hangUp);
             this.order = new StepQueue(itsThread);
@@ -184,9 +186,11 @@ public final class ProduceHandler {
             if (Math.abs(request.acks()) > 1) {
                 return CompletableFuture.failedFuture(new InvalidRequiredAcksException("acks is 0, 1 or all."));
             }
-            movedRetries.onRequestOf(UnnamedLibrary.of(request, clientId));
+            UnnamedLibrary library = UnnamedLibrary.of(request, clientId);
+            movedRetries.onRequestOf(library);
             var call = new Call(
                     software,
+                    library,
                     clientId,
                     Deadline.of(request, beganAtNanos),
                     movedRetries.begin(request.timeout()),
@@ -233,7 +237,8 @@ public final class ProduceHandler {
             var answered = new CompletableFuture<Errors>();
             CompletableFuture<Long> outcome = order.then(
                             () -> intake.take(part.records(), call.software, call.deadline, call.whole.isEmpty())
-                                    .thenApply(batch -> publishCharged(topic, part.index(), batch, call, answered)))
+                                    .thenApply(batch -> publishCharged(
+                                            topic, part.index(), batch.from(call.library), call, answered)))
                     .thenCompose(base -> base)
                     .thenApply(base -> base.orElse(unknown));
             call.outcomes.add(outcome);

@@ -460,7 +460,7 @@ final class ProducerState {
             return pinned.send();
         }
         var asSent = PlacedRecords.of(run.id, pinned.firstSequence(), pinned.contents());
-        PlacedRecords placed = batch.sender() == ClientSoftware.UNNAMED ? asSent.withAnyStamps() : asSent;
+        PlacedRecords placed = batch.mayChange() ? asSent.withAnyStamps() : asSent;
         boolean mayBeAnothers = inDoubt.doubt.hasLostHolder() && run.mayHaveEndedUnseen();
         if (searchedFor(inDoubt, batch)
                 .filter(logged -> !logged.wouldBeDoubledBy(placed) && !logged.conflictsWith(placed))
@@ -563,8 +563,15 @@ final class ProducerState {
 
     private long hashOf(SequenceRun run, long position, IncomingBatch batch, int from, int to) {
         return batch.sender() == ClientSoftware.UNNAMED && (mayTrimSoon || run.tries.isMarked)
-                ? Tries.hashOf(position, batch.contents().subList(from, to), arrivedAtMillis)
+                ? Tries.hashOf(position, batch.contents().subList(from, to), arrivalByItsClock(batch))
                 : Tries.NONE;
+    }
+
+    /** If this machine's clock is behind the certified time, either may be wrong, so the client may agree with either. */
+    private long arrivalByItsClock(IncomingBatch batch) {
+        return batch.contents().stream().anyMatch(one -> PinnedBatch.isFresh(one.timestampMillis(), arrivedAtMillis))
+                ? arrivedAtMillis
+                : arrivedAtMillis + ids.lagMillis();
     }
 
     /** Returns what must complete before those records are sent, or null. */
@@ -711,7 +718,7 @@ final class ProducerState {
         CompletableFuture<BatchOutcome> sent = sendUnlessLoggedElsewhere(run, pinned, batch);
         largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
         boolean mayBeAnothers = mayBeAnothers(run, position, batch);
-        long arrivalMillis = arrivedAtMillis;
+        long arrivalMillis = arrivalByItsClock(batch);
         long newAtMillis = position >= run.sentUpTo() ? ids.nowMillis() : 0;
         long end = position + to - from;
         run.tries.onSending(position, end, hash);

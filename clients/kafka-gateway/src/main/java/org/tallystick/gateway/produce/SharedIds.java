@@ -128,6 +128,11 @@ final class SharedIds {
         return claim.clock().millis();
     }
 
+    /** How far {@link #nowMillis} is behind the certified time. */
+    long lagMillis() {
+        return claim.clock().latestMillis() - nowMillis();
+    }
+
     boolean isPastHalfLife(Id id) {
         return nowMillis() > id.expiresAtMillis - halfLifeMillis;
     }

@@ -50,6 +50,7 @@ final class RawKafkaClient implements AutoCloseable {
     private static final short METADATA_VERSION = 6;
 
     private final Socket socket;
+    private String clientId = "by-hand";
 
     RawKafkaClient(int port) throws IOException {
         this(new Socket("127.0.0.1", port));
@@ -60,8 +61,16 @@ final class RawKafkaClient implements AutoCloseable {
         socket.setSoTimeout((int) GatewayRig.PATIENCE.toMillis());
     }
 
+    void setClientId(String id) {
+        clientId = id;
+    }
+
     static byte[] encode(ApiMessage request, short version) {
-        var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "by-hand", 1);
+        return encode(request, version, "by-hand");
+    }
+
+    private static byte[] encode(ApiMessage request, short version, String clientId) {
+        var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, clientId, 1);
         ByteBuffer bytes = RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
         return Utils.toArray(bytes);
     }
@@ -168,7 +177,7 @@ final class RawKafkaClient implements AutoCloseable {
     }
 
     void sendBatch(String topic, MemoryRecords records) throws IOException {
-        send(encode(batchOf(topic, records), PRODUCE_VERSION));
+        send(encode(batchOf(topic, records), PRODUCE_VERSION, clientId));
     }
 
     void sendBatch(String topic, int partition, MemoryRecords records) throws IOException {
@@ -181,7 +190,7 @@ final class RawKafkaClient implements AutoCloseable {
                 parts.add(new PartitionProduceData().setIndex(index).setRecords(records)));
         ProduceRequestData request = batchOf(topic, MemoryRecords.EMPTY);
         request.topicData().iterator().next().setPartitionData(parts);
-        send(encode(request, PRODUCE_VERSION));
+        send(encode(request, PRODUCE_VERSION, clientId));
     }
 
     void sendCommit(String group, String topic, long offset) throws IOException {

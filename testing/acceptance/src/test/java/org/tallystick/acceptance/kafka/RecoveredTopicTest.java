@@ -256,6 +256,26 @@ class RecoveredTopicTest {
         assertThat(rig.log("orders")).map(Message::text).containsExactly("a", "b", "c");
     }
 
+    /** It sends a batch again as it is, so one partition shows all, though its records have no key. */
+    @Test
+    void soDoesOneOfPythonsLibraries() throws Exception {
+        gateway.close();
+        logUnderALostRun("lost run", 7, System.currentTimeMillis() + 600_000);
+        backUp(rig);
+        restoreAndRecover(rig);
+        startGateway();
+
+        try (var client = new RawKafkaClient(port)) {
+            client.setClientId("aiokafka-producer-1");
+            assertThat(client.produceUntilSettled(
+                            "orders", 0, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "new")))
+                    .isEqualTo("1");
+            assertThat(client.produceUntilSettled(
+                            "orders", 0, RawKafkaClient.records(Compression.NONE, 2, 0, 0, "lost run")))
+                    .isEqualTo("UNKNOWN_SERVER_ERROR");
+        }
+    }
+
     private String produceWithAKey(long producer, int sequence, String value, long stampMillis) throws IOException {
         try (var client = new RawKafkaClient(port)) {
             return client.produceUntilSettled(
