@@ -1,11 +1,13 @@
-# OPS-1301: metrics show a newcomer under its predecessor's name (open)
+# OPS-1301: metrics showed a newcomer under its predecessor's name
 
 **Found by.** A model that tested the fixes of the disks' shares and had not written them.
 
-**How it shows.** After a member was replaced, the other nodes' metrics showed the newcomer's share under the leaver's `peer` label, until they restarted.
+**How it showed.** After a member was replaced, the other nodes' metrics showed the newcomer's share under the leaver's `peer` label, until they restarted.
 
-**Cause.** `Meters.about` takes the name from the roster with which the node started, and a meter's labels never change.
+**Cause.** `Meters.about` took the name from the roster with which the node started, and a meter's labels never change.
 
-**A fix that was not tried** is to tag meters by seat, and put the present name in at each scrape.
+**Fix.** Meters are tagged by seat, and each scrape puts the latest roster's names in. To register them anew at each change would have touched every class that owns one.
 
-**Test.** `RosterChangesTest#aNodeThatHasRunThroughItAllNamesTheNewcomerInItsMetrics`, marked as expected to fail.
+**Cost.** A seat's counters go on from its predecessor's values. The alerts use only their increase.
+
+**Test.** `RosterChangesTest#aNodeThatHasRunThroughItAllNamesTheNewcomerInItsMetrics`.

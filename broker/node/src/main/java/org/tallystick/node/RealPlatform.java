@@ -115,7 +115,7 @@ final class RealPlatform implements Platform {
             workers.put(job, parts.add(worker, TaskScheduler::close));
         }
         cold = config.cold() == null ? null : openCold(config.cold().open(), seat, store, parts, onFailure);
-        evidence = new EvidenceStore(config.seat(), config.dataFolder(), rosters, worker(Job.MONITORING), meters);
+        evidence = new EvidenceStore(config.dataFolder(), rosters, worker(Job.MONITORING), meters);
     }
 
     /** The history and its store are closed before the threads, so that none of those waits for an answer. */

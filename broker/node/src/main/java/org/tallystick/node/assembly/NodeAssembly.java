@@ -502,7 +502,7 @@ public final class NodeAssembly {
 
         @Override
         public Map<String, Long> counters() {
-            return Meters.counters(meters, settings.seat);
+            return Meters.counters(meters);
         }
 
         @Override

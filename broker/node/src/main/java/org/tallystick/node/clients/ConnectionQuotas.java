@@ -61,10 +61,10 @@ final class ConnectionQuotas {
             shares[Kind.AUTHORITY.ordinal()][member] = new Share(RESERVED_PER_MEMBER);
             shares[Kind.REVOKED.ordinal()][member] = new Share(RESERVED_PER_MEMBER);
             Gauge.builder("shares.connections.used", () -> openIn(apps))
-                    .tags(Meters.about(seat, member))
+                    .tags(Meters.about(member))
                     .register(meters);
             Gauge.builder("shares.connections.limit", () -> apps.limit)
-                    .tags(Meters.about(seat, member))
+                    .tags(Meters.about(member))
                     .register(meters);
         }
     }

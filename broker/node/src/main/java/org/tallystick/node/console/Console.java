@@ -92,7 +92,7 @@ public final class Console {
     }
 
     private Response overview(URI uri) {
-        var counters = Meters.counters(sources.meters, seat);
+        var counters = Meters.counters(sources.meters);
         counters.putAll(sources.serving.counters());
         List<TrafficHistory.Second> seconds =
                 sources.traffic.since(number(uri, "since").orElse(0L));

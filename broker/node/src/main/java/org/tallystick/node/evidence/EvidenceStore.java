@@ -35,14 +35,14 @@ public final class EvidenceStore {
     private final Worker writer;
     private final Map<String, ProvenOffence> byFileName = new ConcurrentSkipListMap<>();
 
-    public EvidenceStore(Seat self, Path dataFolder, Supplier<Roster> rosters, Worker writer, MeterRegistry meters) {
+    public EvidenceStore(Path dataFolder, Supplier<Roster> rosters, Worker writer, MeterRegistry meters) {
         this.folder = dataFolder.resolve(FOLDER);
         this.rosters = rosters;
         this.writer = writer;
         for (int member = 0; member < rosters.get().members().size(); member++) {
             int seat = member;
             Gauge.builder("evidence.cases", () -> casesAgainst(seat))
-                    .tags(Meters.about(self, seat))
+                    .tags(Meters.about(seat))
                     .register(meters);
         }
     }

@@ -113,13 +113,13 @@ public final class HealthSampler {
         for (int member = 0; member < members; member++) {
             int peer = member;
             Gauge.builder("peers.shunned", () -> last.conduct.get(peer).isShunned() ? 1 : 0)
-                    .tags(Meters.about(seat, peer))
+                    .tags(Meters.about(peer))
                     .register(meters);
             FunctionCounter.builder(
                             "peers.equivocations",
                             this,
                             sampler -> sampler.last.conduct.get(peer).equivocations())
-                    .tags(Meters.about(seat, peer))
+                    .tags(Meters.about(peer))
                     .register(meters);
         }
     }

@@ -147,11 +147,11 @@ public final class Metrics {
             int member = i;
             level(
                     "peers.alive",
-                    Meters.about(seat, member),
+                    Meters.about(member),
                     () -> oneIf(healthSampler.status().alive().get(member)));
             level(
                     "partitions.led",
-                    Meters.about(seat, member),
+                    Meters.about(member),
                     () -> healthSampler.status().ledBy().get(member));
         }
     }

@@ -1,5 +1,7 @@
 package org.tallystick.node.monitor;
 
+import org.tallystick.node.work.Meters;
+import org.tallystick.ledger.roster.Roster;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Map;
@@ -14,6 +16,7 @@ import org.tallystick.node.http.Response;
 /** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/guides/operations.md describes them. */
 public final class Monitoring {
     private final Seat seat;
+    private final Supplier<Roster> latestRoster;
     private final HealthSampler healthSampler;
     private final PrometheusMeterRegistry meters;
     private final Supplier<Map<String, Long>> servingCounters;
@@ -23,10 +26,12 @@ public final class Monitoring {
 
     public Monitoring(
             Seat seat,
+Supplier<Roster> latestRoster,
             HealthSampler healthSampler,
             PrometheusMeterRegistry meters,
             Supplier<Map<String, Long>> servingCounters) {
         this.seat = seat;
+this.latestRoster = latestRoster;
         this.healthSampler = healthSampler;
         this.meters = meters;
         this.servingCounters = servingCounters;
@@ -42,7 +47,7 @@ public final class Monitoring {
         if (metrics == null) {
             metrics = new Metrics(seat, healthSampler, meters, servingCounters);
         }
-        return Response.of(200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape());
+        return Response.of(200, "text/plain; version=0.0.4; charset=utf-8", Meters.withNames(metrics.scrape(), latestRoster.get()));
     }
 
     /** It also says which node this is, and what {@code tally doctor} cannot see from outside. */

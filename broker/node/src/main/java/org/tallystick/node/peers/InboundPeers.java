@@ -110,7 +110,7 @@ public final class InboundPeers implements Acceptor {
         bytesReceived = meters.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
             if (member != seat.member()) {
-                Counter rejected = meters.counter("peers.messages-rejected", Meters.about(seat, member));
+                Counter rejected = meters.counter("peers.messages-rejected", Meters.about(member));
                 senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new Offences()));
             }
         }

@@ -71,7 +71,7 @@ public final class ShareGauges {
                     ? Double.NaN
                     : (double) value.applyAsLong(byMember.get().get(member));
             Gauge.builder("shares." + name, reading)
-                    .tags(Meters.about(seat, member))
+                    .tags(Meters.about(member))
                     .register(meters);
         }
     }

@@ -1,5 +1,8 @@
 package org.tallystick.node.work;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tallystick.ledger.roster.Roster;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -18,25 +21,34 @@ public final class Meters {
 
     private static final String PEER = "peer";
 
+    private static final Pattern PEER_LABEL = Pattern.compile("(?<=[{,]" + PEER + "=\")[0-9]+");
+
     private Meters() {}
 
-    /** The tags of a meter that is about one member. */
-    public static Tags about(Seat seat, int member) {
-        return Tags.of(PEER, seat.roster().memberName(member));
+    /** The tags of a meter that is about one member. Tags never change, so they hold its seat, which may pass to another member. */
+    public static Tags about(int member) {
+        return Tags.of(PEER, Integer.toString(member));
+    }
+
+    /** A scrape in which each seat bears the name that this roster gives it. */
+    public static String withNames(String scrape, Roster roster) {
+        return PEER_LABEL
+                .matcher(scrape)
+                .replaceAll(seat -> Matcher.quoteReplacement(roster.memberName(Integer.parseInt(seat.group()))));
     }
 
     /** The counters of docs/reference/metrics.md: whole numbers, with the unit of time and the member's number in the name. Histograms are left out, and so are gauges whose value is not known. */
-    public static Map<String, Long> counters(MeterRegistry meters, Seat seat) {
+    public static Map<String, Long> counters(MeterRegistry meters) {
         var counters = new TreeMap<String, Long>();
         meters.forEachMeter(meter -> {
             if (!(meter instanceof Timer)) {
-                add(meter.getId(), meter.measure().iterator().next().getValue(), seat, counters);
+                add(meter.getId(), meter.measure().iterator().next().getValue(), counters);
             }
         });
         return counters;
     }
 
-    private static void add(Meter.Id id, double value, Seat seat, Map<String, Long> counters) {
+    private static void add(Meter.Id id, double value, Map<String, Long> counters) {
         if (Double.isNaN(value)) {
             return;
         }
@@ -53,10 +65,8 @@ public final class Meters {
             // Counts about single members also show as their sum.
             counters.merge(name, Math.round(value), Long::sum);
         }
-        for (int member = 0; peer != null && member < seat.size(); member++) {
-            if (peer.equals(seat.roster().memberName(member))) {
-                counters.put(name + "." + member, Math.round(value));
-            }
+        if (peer != null) {
+            counters.put(name + "." + peer, Math.round(value));
         }
     }
 }

@@ -322,7 +322,6 @@ class RosterChangesTest {
 
     @Test
     @Order(6)
-    @KnownBug("OPS-1301")
     void aNodeThatHasRunThroughItAllNamesTheNewcomerInItsMetrics() throws IOException {
         URI metrics =
                 URI.create("http://" + NodeConfig.read(files.configFile(0)).httpListen() + "/metrics");
