@@ -743,7 +743,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-208](bug-ops-208.md) | OPS-208: the doctor found no problem where there was one |
 | [bug-ops-1001](bug-ops-1001.md) | OPS-1001: a member was let stop while two others could not reach each other |
 | [bug-ops-1007](bug-ops-1007.md) | OPS-1007: at level 3, the previous release's `subscribe --idle` printed nothing and exited 0 |
-| [bug-ops-1301](bug-ops-1301.md) | OPS-1301: metrics show a newcomer under its predecessor's name (open) |
+| [bug-ops-1301](bug-ops-1301.md) | OPS-1301: metrics showed a newcomer under its predecessor's name |
 | [bug-kb-2](bug-kb-2.md) | KB-2: a recovery after changes of keys lost what the stores held |
 | [bug-new-progress-101](bug-new-progress-101.md) | NEW-PROGRESS-101: a height that a liar had hidden stayed hidden after it stopped lying |
 | [bug-new-sim-30](bug-new-sim-30.md) | NEW-SIM-30: the simulator's own questions used up a run's events |

@@ -18,13 +18,20 @@
 Where no certificate proves a batch, each slice must bear its publisher's signature, and is marked as uncertified. A move of a damaged block used to leave an empty one, and now keeps its bytes, under a checksum that still fails.
 Also, a report used to pass over a store's whole last segment beyond a gap if only its last block was damaged. That was found by reading, and has no test.
 
+**The batches before the rot.** Rot mostly hits a message and spares the headers, which still lead from the last intact batch to the block's certificate. The damaged node's `supply` states that proof,
+the others answer in their own supplies with an `ATTEST`, and its next `supply` hands the batches out under the new certificate. That is the round which the guide already asked for, so the planner, the plan and the running nodes know nothing of it.
+`Reattestation` votes only if the view is provably the batch's own. A supply has two more kinds of part for that, and the limit of `CoreWallTest` rose by 133 lines.
+
+Two other ways were weighed. A base without a certificate, which the first new leader would propose again, has no lock to show in a `NewView`, so it would have changed the view change itself.
+A certificate in the last view before the recovery would have needed no proof of the view. But it would outrank every true one, so if the plan were dropped and the rotten batch then found, the next plan would lose it.
+
 **What remains.** These are shown as a `LOSS`, and lose their place in the log, although they can be rescued.
 
 - What follows a batch that nobody holds. No fix is possible: offsets have no gaps (P2), and each later batch names the lost one's hash.
-- The batches before it in the same stored block, and a block whose certificate or table of lengths has rotted. A block keeps only its last certificate, and a log must end in one.
-  The stopped nodes could attest the last sound batch anew, but a certificate names a view, and the true one went with the old certificate. With the block's last view, the new one could outrank a true certificate of a later batch, which the plan would then lose.
-  With an earlier view, it could join an honest leader's vote for an abandoned batch to make evidence of two proposals. That leaves blocks in which the view provably did not change and no header has rotted. For those it was not built.
+- The batches before it in the same stored block, if a later header or the certificate has rotted. Nothing then tells them from batches that a liar has made up. Nor are they kept if the table of lengths has rotted, or the block is in cold history, which was not built.
+- The same if the view changed within the block. A certificate names a view, and the true one went with the old certificate. With the block's last view, the new one could outrank a true certificate of a later batch, which the plan would then lose.
+  With an earlier view, it could join an honest leader's vote for an abandoned batch to make evidence of two proposals. It could also pass for an ancestor of an abandoned lock that a liar has made the base.
 
 The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, or the other slices of a rotten batch in a journal segment or in a file that was [set aside](bug-ops-1003.md). Sealed messages stay sealed.
 
-**Test.** `RecoveryFromARottenDiskTest`: `aDamagedFolderReportsWhatItProves`, `theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches` and `anotherMembersBatchesBridgeTheDamage`. `LockAboveDamageTest`. For the rescue, `theIntactMessagesBesideALostOneAreRescued`, `RemainsTest` and `ColdFolderTest.theOtherBatchesOfARottenBlockCanBeRescued`.
+**Test.** `RecoveryFromARottenDiskTest`: `aDamagedFolderReportsWhatItProves`, `theRestOfADamagedBlockIsKeptBehindAnotherMembersBatches` and `anotherMembersBatchesBridgeTheDamage`. `LockAboveDamageTest`. `BeforeTheRotTest`, whose case with a change of view is marked as expected to fail. For the rescue, `theIntactMessagesBesideALostOneAreRescued`, `RemainsTest` and `ColdFolderTest.theOtherBatchesOfARottenBlockCanBeRescued`.

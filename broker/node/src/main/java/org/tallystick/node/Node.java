@@ -186,7 +186,8 @@ public final class Node implements AutoCloseable {
                 config.clientListen(),
                 platform.clientLoops.describe());
         if (config.httpListen() != null) {
-            var routes = new Monitoring(seat, rosterStore.latest(), healthSampler, meters, serving::counters).addTo(new HttpRoutes());
+            var routes = new Monitoring(seat, rosterStore.latest(), healthSampler, meters, serving::counters)
+                    .addTo(new HttpRoutes());
             routes.getLocally("/stages", uri -> Console.stages(node.stageTimes(), uri));
             if (config.console() != ConsoleAccess.OFF) {
                 new Console(seat, config.console(), config.ownNodes(), consoleSources).addTo(routes);

@@ -17,6 +17,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.durable.SoundStart;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.Encodable;
@@ -320,6 +321,11 @@ public final class Store implements Journal, History, AutoCloseable {
     @Override
     public Optional<CertifiedRange> salvage(int partition, long afterHeight) {
         return rangeReader.salvage(partition, afterHeight);
+    }
+
+    @Override
+    public Optional<SoundStart> soundStart(int partition, long afterHeight) {
+        return rangeReader.soundStart(partition, afterHeight);
     }
 
     @Override

@@ -11,8 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.SoundStart;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.storage.archive.BatchLocation;
 import org.tallystick.storage.archive.KeepPolicy;
 import org.tallystick.storage.history.Remains;
@@ -42,6 +45,20 @@ class RemainsTest {
             });
             testStore.disk.flipBit(file, rotten);
         }
+    }
+
+    /** KB-4. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theBatchesBeforeTheRotComeWithTheHeadersThatLeadToTheCertificate(int sound) throws IOException {
+        Store store = withOneBlock();
+        CertifiedRange whole = store.read(PARTITION, 0, 1).orElseThrow();
+
+        rot(store, sound + 1);
+        SoundStart start = store.soundStart(PARTITION, 0).orElseThrow();
+        assertThat(start.batches()).hasSize(sound);
+        assertThat(start.last()).isEqualTo(CertifiedHeader.of(whole, sound - 1));
+        assertThat(store.soundStart(PARTITION, sound)).isEmpty();
     }
 
     @Test
@@ -76,6 +93,9 @@ class RemainsTest {
         assertThat(store.read(PARTITION, 0, 1).orElseThrow().batches()).hasSizeGreaterThan(2);
         String segment = rot(store, 2);
         assertThat(segment).matches("history-[0-9]+\\.[0-9]+");
+        assertThat(store.soundStart(PARTITION, 0).orElseThrow().batches())
+                .map(Batch::hash)
+                .containsExactly(logged.getFirst().hash());
 
         for (int second = 0; isMoved && second < 10; second++) {
             store.diskSpace(1000);

@@ -3,7 +3,12 @@ package org.tallystick.consensus.durable;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.roster.Seat;
 
 /** The only way from a {@link Flush} to an envelope, so no statement can leave before its sync (P1). Runs on the disk thread. */
@@ -29,5 +34,12 @@ public final class EnvelopeSigner {
                     seat.roster(), seat.groupId(), seat.member(), key, flush.statements.subList(from, to)));
         }
         return envelopes;
+    }
+
+    /** A stopped node's ATTEST for a bundle that a later certificate proves committed. It promises nothing, so no disk need back it. */
+    public SignedVote attestAgain(BundleId bundle) {
+        var vote = new Statement.Vote(Phase.ATTEST, bundle, LeafSet.ALL);
+        Envelope alone = Envelope.sign(seat.roster(), seat.groupId(), seat.member(), key, List.of(vote));
+        return new SignedVote(LeafSet.ALL, alone.proofOf(0));
     }
 }

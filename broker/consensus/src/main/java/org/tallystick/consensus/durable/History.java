@@ -29,6 +29,11 @@ public interface History {
         return Optional.empty();
     }
 
+    /** Where {@link #read} meets damage that lies further on in a block: what precedes that, with a certificate that may be false. */
+    default Optional<SoundStart> soundStart(int partition, long afterHeight) {
+        return Optional.empty();
+    }
+
     /**
      * Like {@link #read}, for a range that is only passed on: a store can copy checksummed bytes without decoding and
      * hashing them. It should end no later than the first certificate at or above {@code untilHeight}.

@@ -19,6 +19,7 @@ import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.durable.SoundStart;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -207,13 +208,17 @@ public final class StoppedReplica {
 
     /** The head's own proof, unless that is damaged. */
     private @Nullable CertifiedHeader lastIntactUpTo(ChainHead head) {
-        int partition = head.partition();
-        for (long height = head.height(); height > 0; height--) {
+        return lastIntactUpTo(head.partition(), head.height(), e -> damage.putIfAbsent(head.partition(), e));
+    }
+
+    private @Nullable CertifiedHeader lastIntactUpTo(
+            int partition, long top, Consumer<DamagedHistoryException> onDamage) {
+        for (long height = top; height > 0; height--) {
             try {
                 CertifiedRange last = read(partition, height - 1);
                 return CertifiedHeader.of(last, last.batches().size() - 1);
             } catch (DamagedHistoryException e) {
-                damage.putIfAbsent(partition, e);
+                onDamage.accept(e);
                 if (height <= history.startHeight(partition)) {
                     break;
                 }
@@ -309,6 +314,22 @@ public final class StoppedReplica {
         } catch (InvalidProofException rottenCertificate) {
             return Optional.empty();
         }
+    }
+
+    /** The intact batches between that height and damage further on in their block, once a quorum has attested them anew. */
+    public Optional<CertifiedRange> upToDamage(int partition, long height, Reattestation votes) {
+        if (height < history.startHeight(partition) || height >= history.height(partition)) {
+            return Optional.empty();
+        }
+        SoundStart sound = history.soundStart(partition, height).orElse(null);
+        if (sound == null || sound.last().chain().size() == 1) {
+            return Optional.empty();
+        }
+        CertifiedHeader earlier = lastIntactUpTo(partition, height, _ -> {});
+        return votes.certify(new Reattestation.AttestRequest(
+                        sound.last(),
+                        earlier == null ? null : earlier.certificate().bare()))
+                .map(certificate -> new CertifiedRange(sound.batches(), certificate));
     }
 
     private void supplyAbove(int partition, long floor, Spares spares, Consumer<SuppliedRange> out) {

@@ -20,7 +20,6 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.Worker;
 

@@ -1,17 +1,17 @@
 package org.tallystick.node.monitor;
 
-import org.tallystick.node.work.Meters;
-import org.tallystick.ledger.roster.Roster;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
+import org.tallystick.node.work.Meters;
 
 /** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/guides/operations.md describes them. */
 public final class Monitoring {
@@ -26,12 +26,12 @@ public final class Monitoring {
 
     public Monitoring(
             Seat seat,
-Supplier<Roster> latestRoster,
+            Supplier<Roster> latestRoster,
             HealthSampler healthSampler,
             PrometheusMeterRegistry meters,
             Supplier<Map<String, Long>> servingCounters) {
         this.seat = seat;
-this.latestRoster = latestRoster;
+        this.latestRoster = latestRoster;
         this.healthSampler = healthSampler;
         this.meters = meters;
         this.servingCounters = servingCounters;
@@ -47,7 +47,10 @@ this.latestRoster = latestRoster;
         if (metrics == null) {
             metrics = new Metrics(seat, healthSampler, meters, servingCounters);
         }
-        return Response.of(200, "text/plain; version=0.0.4; charset=utf-8", Meters.withNames(metrics.scrape(), latestRoster.get()));
+        return Response.of(
+                200,
+                "text/plain; version=0.0.4; charset=utf-8",
+                Meters.withNames(metrics.scrape(), latestRoster.get()));
     }
 
     /** It also says which node this is, and what {@code tally doctor} cannot see from outside. */

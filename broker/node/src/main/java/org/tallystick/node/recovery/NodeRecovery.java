@@ -20,10 +20,12 @@ import org.tallystick.cold.StrandedHistory;
 import org.tallystick.config.ConfigException;
 import org.tallystick.config.RosterFile;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.Reattestation;
 import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.RecoveryRefusedException;
@@ -142,8 +144,11 @@ public final class NodeRecovery {
         return onStoppedNode(hasCold, (replica, store, inCold) -> {
             var setAside = new SetAsideHistory(store, seat, folder);
             setAside.addTo(replica);
-            StoppedReplica.Spares others =
-                    (partition, height) -> setAside.after(partition, height).or(() -> suppliedAfter(partition, height));
+            var anew = new Reattestation(
+                    seat, new EnvelopeSigner(seat, config.keys().signing(), journalOf(store)));
+            StoppedReplica.Spares others = (partition, height) -> setAside.after(partition, height)
+                    .or(() -> suppliedAfter(partition, height))
+                    .or(() -> replica.upToDamage(partition, height, anew));
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
                 int number = folder.statedReportOf(seat.member()).orElseThrow().number();
@@ -153,7 +158,8 @@ public final class NodeRecovery {
                         RecoveryFolder.Kind.governanceIn(seat.groupId()),
                         number,
                         (out, _) -> replica.supplyGovernance(out),
-                        List.of());
+                        List.of(),
+                        anew);
             }
             int number = numberToSupplyFor(replica.status());
             if (number == 0) {
@@ -169,6 +175,9 @@ public final class NodeRecovery {
                                 + " holds " + planner.reporters() + " valid ones for recovery "
                                 + number
                                 + ". Copy all members' reports there first.");
+            }
+            for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+                new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES).addRequestsAndVotesTo(anew, seat.size());
             }
             List<CertifiedHeader> besideReceipts = receipts.stream()
                     .flatMap(receipt -> Stream.of(
@@ -189,7 +198,8 @@ public final class NodeRecovery {
                             inCold.supply(replica, planner, others, out, beyondGaps);
                         }
                     },
-                    besideReceipts);
+                    besideReceipts,
+                    anew);
         });
     }
 
@@ -212,7 +222,8 @@ public final class NodeRecovery {
             RecoveryFolder.Kind kind,
             int number,
             BiConsumer<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
-            List<CertifiedHeader> headers)
+            List<CertifiedHeader> headers,
+            Reattestation anew)
             throws IOException {
         Path file = new SupplyFile(folder, seat.member(), kind)
                 .write(
@@ -227,7 +238,14 @@ public final class NodeRecovery {
                             ranges.accept(out, beyondGaps);
                             return replica.damage().isEmpty();
                         },
-                        headers);
+                        headers,
+                        anew);
+        anew.ownRequests().stream()
+                .map(request -> request.batch().header())
+                .forEach(last -> notes.accept("Partition ID " + last.partition() + " is intact up to height "
+                        + last.height() + ", but needs a new certificate there." + " Before anybody signs, "
+                        + (seat.quorum() - 1)
+                        + " other members must run `supply` with this node's file in their folder."));
         requireNoDamage(
                 replica,
                 file + " is incomplete. It has all but the partitions named above, and those up to their damage.",

@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.recovery.Reattestation;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -22,13 +23,15 @@ import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.AppNumbers;
 
 /**
- * What one node supplies: its last recovery, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then its signature. Ranges and
+ * What one node supplies: its last recovery, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then its requests and votes for new certificates, then its signature. Ranges and
  * headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
  * have ranges alone.
  */
@@ -39,6 +42,8 @@ final class SupplyFile {
     private static final int STRANDED = 4;
     private static final int RECOVERY = 5;
     private static final int APP = 6;
+    private static final int REQUEST = 7;
+    private static final int VOTE = 8;
 
     /** @param isWhole false if damage kept the node from supplying all that it should */
     private record Ending(boolean isWhole, Signature signature) {}
@@ -67,7 +72,8 @@ final class SupplyFile {
             @Nullable SignedRecovery last,
             List<AppNumbers.App> apps,
             BiPredicate<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
-            List<CertifiedHeader> headers)
+            List<CertifiedHeader> headers,
+            Reattestation anew)
             throws IOException {
         return folder.write(member, kind, parts -> {
             Consumer<Encodable> hashed = part -> {
@@ -82,6 +88,9 @@ final class SupplyFile {
                     hashed::accept,
                     range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
             headers.forEach(header -> hashed.accept(out -> out.u8(HEADER).put(header)));
+            anew.ownRequests()
+                    .forEach(request -> hashed.accept(out -> out.u8(REQUEST).put(request)));
+            anew.ownVotes().forEach(vote -> hashed.accept(out -> out.u8(VOTE).put(vote)));
             Signature signature = nodeKey.sign(message(exchange, number, isWhole));
             parts.accept(out -> out.u8(SEAL).bool(isWhole).put(signature));
         });
@@ -95,6 +104,13 @@ final class SupplyFile {
     /** Those that its node's journal knows by number, not yet verified. Another node's rot may have taken its only record of one. */
     List<AppNumbers.App> apps(int members) throws IOException {
         return partsOfKind(APP, AppNumbers.App::read, members * AppNumbers.MAX_PER_MEMBER);
+    }
+
+    /** A member has one request at most for each partition, and one vote for each request. */
+    void addRequestsAndVotesTo(Reattestation anew, int members) throws IOException {
+        int partitions = Catalog.MAX_HOSTED_PER_GROUP + 1;
+        partsOfKind(REQUEST, Reattestation.AttestRequest::read, partitions).forEach(anew::addRequest);
+        partsOfKind(VOTE, QuorumProof::read, members * partitions).forEach(anew::addVote);
     }
 
     private <T> List<T> partsOfKind(int firstByte, Function<ByteReader, T> read, int most) throws IOException {
@@ -131,7 +147,7 @@ final class SupplyFile {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
             } else if (part[0] == STRANDED) {
                 stranded.accept(afterFirstByte(part, SuppliedRange::read));
-            } else if (part[0] != RECOVERY && part[0] != APP) {
+            } else if (part[0] < RECOVERY || part[0] > VOTE) {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);
                 lastHeight = next.range().last().height();

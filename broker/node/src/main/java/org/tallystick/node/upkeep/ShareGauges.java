@@ -70,9 +70,7 @@ public final class ShareGauges {
             Supplier<Number> reading = () -> byMember.get().isEmpty()
                     ? Double.NaN
                     : (double) value.applyAsLong(byMember.get().get(member));
-            Gauge.builder("shares." + name, reading)
-                    .tags(Meters.about(member))
-                    .register(meters);
+            Gauge.builder("shares." + name, reading).tags(Meters.about(member)).register(meters);
         }
     }
 

@@ -1,15 +1,14 @@
 package org.tallystick.node.work;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.tallystick.ledger.roster.Roster;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
 import java.util.TreeMap;
-import org.tallystick.ledger.roster.Seat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * How a node's meters are tagged, and how they appear in a status report. Every report and every scrape returns all of them, so

@@ -28,11 +28,9 @@ class LostMessagesTest {
     private static final PrivateKeys KEYS = PrivateKeys.generate(new Random(1));
 
     private final ExchangeFolder files;
-    private final Digest exchange;
 
     LostMessagesTest(@TempDir Path folder) {
         files = Founding.onLoopback(folder, 4);
-        exchange = files.roster().exchange();
     }
 
     @Test
@@ -57,6 +55,12 @@ class LostMessagesTest {
     }
 
     private Rescue.Locked branchOf(String... texts) {
+        return new Rescue.Locked(logOf(files, texts));
+    }
+
+    /** A batch of partition 1 for each text. */
+    static List<Batch> logOf(ExchangeFolder files, String... texts) {
+        Digest exchange = files.roster().exchange();
         var credential = Credential.issue(exchange, files.authority(0), new AppId(0, "app", KEYS.publicKeys()));
         var batches = new ArrayList<Batch>();
         ChainHead head = ChainHead.genesis(exchange, 1);
@@ -65,9 +69,9 @@ class LostMessagesTest {
             var header = new SliceHeader(new PublisherId(credential.app(), 0), 1, 0, batches.size(), 1, records.root());
             Authorship signed = Authorship.sign(exchange, credential, KEYS.signing(), List.of(header))
                     .getFirst();
-            batches.add(Batch.after(head, 0, 0, 1, 1, List.of(new Slice(header, signed, records))));
+            batches.add(Batch.after(head, 0, 0, 1, 0, List.of(new Slice(header, signed, records))));
             head = batches.getLast().head();
         }
-        return new Rescue.Locked(batches);
+        return batches;
     }
 }

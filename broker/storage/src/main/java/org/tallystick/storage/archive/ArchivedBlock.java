@@ -53,7 +53,18 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
     @Override
     public RawRange salvage(long afterHeight) throws IOException {
         MalformedException.require(entry.length() > Checksums.BYTES, "nothing is left of it");
-        return parse(readAroundDamage(), countUpTo(afterHeight));
+        byte[] bytes = readAroundDamage();
+        if (!entry.isScattered()) {
+            return parse(bytes, countUpTo(afterHeight));
+        }
+        ByteReader in = readerOf(bytes);
+        int[] lengths = lengths(in);
+        long[] places = places(in);
+        var batches = new ArrayList<ByteBuffer>();
+        for (int i = countUpTo(afterHeight); i < lengths.length; i++) {
+            batches.add(KeptSegments.salvage(disk, numbers, entry.file(), places[i], lengths[i]));
+        }
+        return new RawRange(batches, ByteBuffer.wrap(bytes, in.position(), in.remaining()));
     }
 
     @Override

@@ -162,9 +162,27 @@ final class KeptSegments {
         return batches;
     }
 
-    static BatchLocation locate(Disk disk, AppNumbers apps, long file, long place, int batchBytes) throws IOException {
-        var part = new Disk.Part(
+    /** One batch, or only its unchecked header if it is damaged. */
+    static ByteBuffer salvage(Disk disk, AppNumbers apps, long file, long place, int batchBytes) throws IOException {
+        try {
+            return read(disk, apps, file, new long[] {place}, new int[] {batchBytes})
+                    .getFirst();
+        } catch (MalformedException damaged) {
+            Disk.Part part = partAt(file, place, batchBytes);
+            if (!disk.exists(part.file())) {
+                throw damaged;
+            }
+            return PackedBatch.unpackHeader(BadSectors.readAround(disk, part.file(), part.position(), part.length()));
+        }
+    }
+
+    private static Disk.Part partAt(long file, long place, int batchBytes) {
+        return new Disk.Part(
                 name(file, Segments.segmentOf(place)), Segments.offsetOf(place), PackedBatch.mostBytesFor(batchBytes));
+    }
+
+    static BatchLocation locate(Disk disk, AppNumbers apps, long file, long place, int batchBytes) throws IOException {
+        Disk.Part part = partAt(file, place, batchBytes);
         return new BatchLocation(part.file(), part.position(), PackedBatch.lengthOf(read(disk, part), apps));
     }
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.durable.CertifiedBatch;
+import org.tallystick.consensus.durable.SoundStart;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -59,13 +60,31 @@ public record RawRange(List<ByteBuffer> batches, ByteBuffer certificate) {
 
     /** Like {@link #decode}, but it hashes only the headers of the batches after the first. */
     public CertifiedBatch decodeFirst() {
+        CertifiedHeader proof = decodeHeaders();
+        return new CertifiedBatch(ByteReader.decode(batches.getFirst(), Batch::read), proof);
+    }
+
+    /** The batches before the first whose contents do not match its header. Throws if there are none, or a header is damaged. */
+    public SoundStart decodeSoundStart() {
+        var sound = new ArrayList<Batch>();
+        try {
+            batches.forEach(batch -> sound.add(ByteReader.decode(batch, Batch::read)));
+        } catch (MalformedException damaged) {
+            MalformedException.require(!sound.isEmpty(), "its first batch is damaged");
+        }
+        CertifiedHeader all = decodeHeaders();
+        return new SoundStart(
+                sound, new CertifiedHeader(all.chain().subList(sound.size() - 1, batches.size()), all.certificate()));
+    }
+
+    private CertifiedHeader decodeHeaders() {
         var proof = new CertifiedHeader(
                 batches.stream()
                         .map(batch -> BatchHeader.read(new ByteReader(batch)))
                         .toList(),
                 ByteReader.decode(certificate, QuorumProof::read));
         requireChain(proof);
-        return new CertifiedBatch(ByteReader.decode(batches.getFirst(), Batch::read), proof);
+        return proof;
     }
 
     private static void requireChain(CertifiedHeader proof) {

@@ -6,10 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
+import org.tallystick.consensus.durable.SoundStart;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -22,7 +24,7 @@ import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.state.LogBounds;
 
-/** Puts ranges together from blocks. Only {@link #salvage} returns anything that fails a checksum. */
+/** Puts ranges together from blocks. Only {@link #salvage(int, long)} and {@link #soundStart} return anything that fails a checksum. */
 public final class RangeReader {
     private final BlockLocator blocks;
 
@@ -41,10 +43,19 @@ public final class RangeReader {
 
     /** The rest of a damaged block, if its hashes lead to its certificate. The caller must check that certificate's signatures. */
     public Optional<CertifiedRange> salvage(int partition, long afterHeight) {
+        return salvage(partition, afterHeight, RawRange::decode);
+    }
+
+    /** The batches before a block's damage, if its headers lead to its certificate. The caller must check that too. */
+    public Optional<SoundStart> soundStart(int partition, long afterHeight) {
+        return salvage(partition, afterHeight, RawRange::decodeSoundStart);
+    }
+
+    private <T> Optional<T> salvage(int partition, long afterHeight, Function<RawRange, T> decode) {
         try {
             for (Block block : blocks.holding(partition, afterHeight + 1, BlockLocator.MAX_COPIES)) {
                 try {
-                    return Optional.of(block.salvage(afterHeight).decode());
+                    return Optional.of(decode.apply(block.salvage(afterHeight)));
                 } catch (MalformedException e) {
                     // The damage lies in that rest. There may be another copy.
                 }

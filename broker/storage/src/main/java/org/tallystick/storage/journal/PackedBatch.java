@@ -131,6 +131,12 @@ public final class PackedBatch {
         return ByteBuffer.wrap(out.array(), 0, out.size());
     }
 
+    /** The header alone, as it travels, of a record whose checksum may fail. Nothing vouches for it. */
+    public static ByteBuffer unpackHeader(byte[] record) {
+        return ByteBuffer.wrap(
+                readHeader(new ByteReader(record, 1, record.length - 1)).encode());
+    }
+
     /** The length of the record that these bytes begin with, up to its checksum. */
     public static int lengthOf(byte[] record, AppNumbers apps) {
         return unpack(record, 0, record.length, apps, new ByteWriter()) - Checksums.BYTES;

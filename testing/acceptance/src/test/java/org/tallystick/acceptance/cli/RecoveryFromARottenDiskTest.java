@@ -38,6 +38,7 @@ class RecoveryFromARottenDiskTest {
 
     private final Map<String, Integer> logged = new HashMap<>();
     private LocalExchange exchange;
+    private String topicOptions = "";
     private String profile = "exchange/client.profile";
 
     /** So much gives each message a stored block of its own. */
@@ -87,20 +88,40 @@ class RecoveryFromARottenDiskTest {
                 .containsExactly("message of sound");
     }
 
-    /** KB-4. Its report makes `sign` ask for what is intact, and proves what is not. */
+    /** KB-4. Its report makes `sign` ask for what is intact, and proves what is not. Under this retention the rotten batch is the last. */
     @Test
     void aDamagedFolderReportsWhatItProves() throws IOException {
+        topicOptions = " --retention 15m";
+        rotTheSecondOfTwoLargeMessages();
+
+        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
+        assertThatOnlyTheRottenMessageIsLost(ALL, "");
+    }
+
+    /** Here their size brings a checkpoint. If that has a sound block of its own, the report claims it, so its member must be named. */
+    @Test
+    void alsoUnderTheDefaultRetention() throws IOException {
+        rotTheSecondOfTwoLargeMessages();
+
+        var _ = onNode("report --number 1", SURVIVOR);
+        assertThatOnlyTheRottenMessageIsLost(
+                WIPED, " --without " + exchange.roster().memberName(SURVIVOR));
+    }
+
+    private void rotTheSecondOfTwoLargeMessages() throws IOException {
         log("rotten", List.of(SURVIVOR), "intact message", "rotten message");
         log("sound", List.of(SURVIVOR), "sound message");
         exchange.node(SURVIVOR).stop();
         WIPED.forEach(member -> exchange.node(member).wipe());
         rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
+    }
 
-        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
+    private void assertThatOnlyTheRottenMessageIsLost(List<Integer> signers, String options) {
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
         sign(0).failedSaying("`tally recover supply`");
         onNode("supply", SURVIVOR).failedSaying("is incomplete");
-        ALL.forEach(member -> assertThat(sign(member).succeeded().out()).containsPattern("LOSS .* partition ID 1\n"));
+        signers.forEach(member ->
+                assertThat(sign(member, options).succeeded().out()).containsPattern("LOSS .* partition ID 1\n"));
         resume(WIPED);
 
         assertThat(tally("subscribe rotten --from-beginning --max 1")
@@ -286,9 +307,9 @@ class RecoveryFromARottenDiskTest {
                 .contains("last message");
     }
 
-    /** Each message gets a certificate of its own, which those members then hold. Under this retention their size brings no checkpoint. */
+    /** Each message gets a certificate of its own, which those members then hold. */
     private void log(String topic, List<Integer> holders, String... messages) {
-        tally("topic create " + topic + " --partitions 1 --retention 15m").succeeded();
+        tally("topic create " + topic + " --partitions 1" + topicOptions).succeeded();
         for (String message : messages) {
             start("publish " + topic + " --timeout 120")
                     .type(message + " ".repeat(paddingBytes) + "\n")
@@ -302,8 +323,12 @@ class RecoveryFromARottenDiskTest {
     }
 
     private Result sign(int member) {
+        return sign(member, "");
+    }
+
+    private Result sign(int member, String options) {
         return tally("recover sign recovery --roster exchange/roster.json --authority "
-                + exchange.folder().authorityFile(member));
+                + exchange.folder().authorityFile(member) + options);
     }
 
     private void resume(List<Integer> members) {

@@ -50,7 +50,6 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.RosterFile;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Decision;
