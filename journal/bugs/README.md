@@ -575,6 +575,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-1104](bug-ops-1104.md) | OPS-1104: `credential list` called a newcomer's credential valid although its name was revoked |
 | [bug-ops-1112](bug-ops-1112.md) | OPS-1112: with `--only-member`, commands went by that member's clock |
 | [bug-conn-1402](bug-conn-1402.md) | CONN-1402: a takeover left a new encrypted topic without a key |
+| [bug-conn-1403](bug-conn-1403.md) | CONN-1403: a gateway with a wrong date refused every record, or took timestamps that readers did not get |
+| [bug-conn-1404](bug-conn-1404.md) | CONN-1404: a standby whose clock was behind called a logged kafkajs retry out of order |
+| [bug-conn-1405](bug-conn-1405.md) | CONN-1405: after a recovery, Python's idempotent producers failed every record without a key |
 | [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic |
 | [bug-gw-1204](bug-gw-1204.md) | GW-1204: an encrypted topic that was named like Connect's did not count as secret |
 | [bug-ops-501](bug-ops-501.md) | OPS-501: `tally status` said that a node with a hung disk votes |

@@ -17,7 +17,7 @@ The failed run's own log is lost, so this is a cause that fits it and repeats, a
 | 200, before | 137 | 63 | 0 |
 | 200, after | 200 | 0 | 0 |
 
-Of four runs of the unchanged test before the fix, one took 30 s for that stage, and its client's log shows the sequence above.
+Of four runs of the unchanged test before the fix, one took 30 s for that stage, and its client's log shows the sequence above. After it, that stage took at most 8 s in all of 41 runs on crowded cores. A further run failed before the test began, as a node did not start.
 
 **Cost.** Take three gateways, of which one is down when a client asks. If that one starts and both others die within five minutes, the client needs it in `bootstrap.servers`, and a version from 4.0 on.
 
