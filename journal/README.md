@@ -289,4 +289,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-groups-without-a-commit](testing-groups-without-a-commit.md) | The fixes of positions and of the commands up to 96e8ae488, with eight finds. |
 | [testing-streams-secrets-and-stranded-gateways](testing-streams-secrets-and-stranded-gateways.md) | The fixes of the gateway and of encryption up to 3d3a36b6f, with six finds. |
 | [testing-rot-in-a-journal](testing-rot-in-a-journal.md) | The fixes of recoveries and credentials up to 568c04aac, with three finds. |
+| [testing-the-promises-with-seven](testing-the-promises-with-seven.md) | The core at 4b8dffdf1, with a verdict for each promise, and five finds. |
+| [testing-moves-and-wrong-clocks](testing-moves-and-wrong-clocks.md) | The clients and connectors at 4b8dffdf1, with five finds. |
+| [testing-rescues-and-advice](testing-rescues-and-advice.md) | Upgrades, second recoveries and printed advice at 4b8dffdf1, with eight finds. |
 | [second-checks-of-changed-tests](second-checks-of-changed-tests.md) | Changed tests, arguments that no fix is possible, and the changelog, as read at 3d3a36b6f. |
