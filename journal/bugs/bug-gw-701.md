@@ -26,5 +26,7 @@ The order is the connection's, so a timeout or a broken connection ends it, [as 
 **A second fix.** The 400 ms now decide alone only for a client that has yet to retry anything. `RetryOrder` counts each batch's tries. A new batch waits through three refusals, which together outlast the client's longest default pause, so a batch that the client still holds comes first however slow the line is.
 It waits through fewer if the client is not known to try that often, so it is never refused at its last try. `RetryOrderTest#onceTheClientHasRetriedASlowBatchThatCrossesARefusalDoesNotOvertake` fails without that. After a batch has really been given up, the next waits for up to 2 s more.
 
-**What is left.** No request says that a batch was given up. So a slow request that crosses the very first refusal looks like the next send of a producer without retries, and `RetryOrderTest` has a marked test. A pause of over a second between tries can look like giving up too.
+A model that read this fix saw that it brought GW-1201 back: after an outage that outlasts the delivery timeout, no batch of a busy producer lives for four tries. So the 400 ms also decide once more than five batches are outstanding, which shows that some were given up (`RetryOrderTest#itIsSentAtOnceIfMoreAreMissingThanCanBeUnderWay`).
+
+**What is left.** No request says that a batch was given up. So a slow request can still overtake once its producer has given batches up. One that crosses the very first refusal looks like the next send of a producer without retries, and `RetryOrderTest` has a marked test. A pause of over a second between tries can look like giving up too.
 To wait longer was tried, and was [GW-1201](bug-gw-1201.md). Never to refuse was tried too, and stopped the healthy groups. A broker for each group would end it, and has not been tried.

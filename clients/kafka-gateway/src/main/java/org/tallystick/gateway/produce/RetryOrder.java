@@ -99,7 +99,9 @@ final class RetryOrder {
      * it waits for as many tries as settle that. P8: it does not wait beyond the last that its client is known to make.
      */
     private void forgetThoseGivenUpBefore(Place later) {
-        int enoughTries = Math.min(mostTries, TRIES_THAT_SETTLE);
+        // P8: it has no more than that under way, so it has given some up, and the new one may be about to expire too.
+        boolean isGivingUp = later.tries == 1 && places.size() > RecentBatches.IN_FLIGHT;
+        int enoughTries = isGivingUp ? 1 : Math.min(mostTries, TRIES_THAT_SETTLE);
         long limitNanos = later.waits >= enoughTries ? CROSSING_NANOS : PATIENCE_NANOS;
         if (places.removeIf(earlier -> earlier.nanosAwayBefore(later) > limitNanos) && later.waits >= enoughTries) {
             places.removeIf(earlier -> earlier.isVacant()

@@ -98,10 +98,22 @@ class RetryOrderTest {
         assertThat(sent).containsExactly(2, 3);
     }
 
+    /** After an outage that outlasts its delivery timeout, no batch of a busy producer lives for four tries. */
+    @Test
+    void itIsSentAtOnceIfMoreAreMissingThanCanBeUnderWay() {
+        for (int batch = 1; batch <= 5; batch++) {
+            refuseAndAnswer(batch, 4);
+        }
+
+        offer(6);
+
+        assertThat(sent).containsExactly(6);
+    }
+
     /** Both have two tries. The gateway sees the same of a client that has more, and will send the first again. */
     @KnownBug("GW-1201")
     @Test
-    void soIsOneThatWasUnderWayWithThat() {
+    void oneThatWasUnderWayWithABatchThatIsGivenUpIsSentByItsLastTry() {
         refuse(1, 2);
         refuseAndAnswer(1, 1);
 
