@@ -202,7 +202,7 @@ class BeforeTheRotTest {
     }
 
     private RecoveryReview review(int signer) throws IOException {
-        return new RecoveryReview(folder, _ -> files.roster(), signer, Map.of(), List.of());
+        return new RecoveryReview(folder, _ -> files.roster(), signer, Map.of(), List.of(), false);
     }
 
     private NodeRecovery recoveryOf(int member) {
