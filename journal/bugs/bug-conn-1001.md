@@ -25,7 +25,7 @@ A tool's request for all of a group's offsets also no longer counts as a consume
 `BareOffsets` now keeps which records of each recovery the gateway has served, and gives a consumer's bare commit the epoch of the record before it. If that was served to nobody, the commit is stored under the recovery of the group's last one. So the group is set back just as before it.
 The test is `OffsetsAcrossGroupsTest#norOnceTheLogHasGrownPastItUntilTheNewRecordsAreRead`.
 
-That has a cost after any recovery. A consumer that seeks past unserved records, and commits there before it has read one, is sent back when it next starts.
+That holds [only for a group whose stored offset is lost](bug-lib-1501.md). If a consumer of such a group seeks past unserved records on purpose, and commits there before it has read one, it is sent back when it next starts.
 
 **Options that were weighed and not built.**
 
@@ -34,4 +34,4 @@ That has a cost after any recovery. A consumer that seeks past unserved records,
 - To refuse the very offset that was lost would fail whenever the lost records are published again, since the log then ends just there.
 
 **What no gateway can know.** Clients fetch ahead of their apps. A member that was served the offsets 5 to 16 and commits 10 sends the same bytes, whether its app has processed five of them or has kept the 10 from the lost log.
-`#norFromAMemberWhoseAppHasHadOnlyOneOfThem` is marked as expected to fail. The rule also does not help a group without an earlier commit that names its recovery.
+`#norFromAMemberWhoseAppHasHadOnlyOneOfThem` is marked as expected to fail. The rule also does not help a group whose commits were lost with the records, as they mostly are in an exchange with one group of nodes. Its old offset looks like a seek on purpose.

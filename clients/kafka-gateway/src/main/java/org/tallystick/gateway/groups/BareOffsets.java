@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.tallystick.client.CommitFacts;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.GatewayApp;
@@ -21,6 +21,9 @@ import org.tallystick.gateway.wire.LastRecoveries;
  */
 final class BareOffsets {
     private static final int MAX_LOGS = 40_000;
+
+    /** What the group had stored. Its recovery may be unknown, and it then counts as kept. */
+    record LastCommit(long offset, int recovery) {}
 
     /** The records that a partition got between that recovery and the next. */
     private record Log(TopicPartition partition, int recovery) {}
@@ -78,40 +81,62 @@ final class BareOffsets {
     /**
      * The earlier recovery under which a commit is to be stored, or nothing if it stands.
      *
-     * @param resumedIn that of the offset from which its consumer has gone on. It is {@link CommitFacts#UNKNOWN_RECOVERY} for a tool, which
-     *     may move a group past records that nobody has read
+     * @param before null for a tool, which may move any group past records that nobody has read
      */
     CompletableFuture<OptionalInt> earlierRecoveryOf(
             String group,
             TopicPartition partition,
             long offset,
             long connection,
-            int resumedIn,
+            @Nullable LastCommit before,
             LastRecoveries.Last last) {
         if (!last.isConfirmed() || withinTheLog.readsLogOf(group, partition, connection, last.number())) {
-            return CompletableFuture.completedFuture(OptionalInt.empty());
+            return stands();
         }
-        TopicPartition behind = ReceiptTopics.partitionBehind(partition);
-        return app.client().spanOfOffsets(behind).thenCompose(span -> {
-            if (offset > span.end().nextOffset()) {
-                if (span.possiblyStale()) {
-                    throw KafkaErrors.timedOut();
-                }
-                return CompletableFuture.completedFuture(OptionalInt.of(last.number() - 1));
-            }
-            int recovery = resumedIn == CommitFacts.UNKNOWN_RECOVERY
-                    ? last.number()
-                    : recoveryOfRecord(partition, offset - 1, resumedIn, last.number());
-            return app.recoveries()
-                    .keptUpTo(behind, offset, recovery, last.number())
-                    .thenApply(kept -> {
-                        // An expired offset would send the next consumer to the end.
-                        if (kept < offset && kept >= span.start().nextOffset()) {
-                            return OptionalInt.of(recovery);
-                        }
+        return app.client()
+                .spanOfOffsets(ReceiptTopics.partitionBehind(partition))
+                .thenCompose(span -> {
+                    if (offset <= span.end().nextOffset()) {
+                        return before == null
+                                ? stands()
+                                : unlessServed(
+                                        partition,
+                                        offset,
+                                        before,
+                                        last.number(),
+                                        span.start().nextOffset());
+                    }
+                    if (span.possiblyStale()) {
+                        throw KafkaErrors.timedOut();
+                    }
+                    return CompletableFuture.completedFuture(OptionalInt.of(last.number() - 1));
+                })
+                .thenApply(earlier -> {
+                    if (earlier.isEmpty()) {
                         withinTheLog.onChecked(group, partition, connection, last.number());
-                        return OptionalInt.empty();
-                    });
-        });
+                    }
+                    return earlier;
+                });
+    }
+
+    /** A consumer may also pass records on purpose. So it is doubted only if its group is known to have read lost ones. */
+    private CompletableFuture<OptionalInt> unlessServed(
+            TopicPartition partition, long offset, LastCommit before, int last, long start) {
+        TopicPartition behind = ReceiptTopics.partitionBehind(partition);
+        int recovery = recoveryOfRecord(partition, offset - 1, before.recovery, last);
+        return app.recoveries()
+                .keptUpTo(behind, offset, recovery, last)
+                .thenCompose(kept ->
+                        // An expired offset would send the next consumer to the end.
+                        kept >= offset || kept < start
+                                ? stands()
+                                : app.recoveries()
+                                        .keptUpTo(behind, before.offset, before.recovery, last)
+                                        .thenApply(its ->
+                                                its < before.offset ? OptionalInt.of(recovery) : OptionalInt.empty()));
+    }
+
+    private static CompletableFuture<OptionalInt> stands() {
+        return CompletableFuture.completedFuture(OptionalInt.empty());
     }
 }

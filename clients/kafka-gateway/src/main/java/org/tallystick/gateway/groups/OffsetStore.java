@@ -274,13 +274,16 @@ final class OffsetStore {
         long connection = caller.connection().number();
         boolean isByAConsumer = request.generationIdOrMemberEpoch() >= 0
                 || checked.readsLogOf(group, partition, connection, last.number());
-        return table.thenCompose(stored -> bareOffsets.earlierRecoveryOf(
-                group,
-                partition,
-                commit.getValue().offset(),
-                connection,
-                isByAConsumer ? stored.factsOf(group, partition).recovery() : CommitFacts.UNKNOWN_RECOVERY,
-                last));
+        return table.thenCompose(stored -> {
+            Bookmark bookmark = stored.get(group).byPartition().get(partition);
+            var before = isByAConsumer && bookmark != null
+                    ? new BareOffsets.LastCommit(
+                            bookmark.nextOffset(),
+                            stored.factsOf(group, partition).recovery())
+                    : null;
+            return bareOffsets.earlierRecoveryOf(
+                    group, partition, commit.getValue().offset(), connection, before, last);
+        });
     }
 
     /** All that a refused commit stores. A group without an offset could not be sent back. */

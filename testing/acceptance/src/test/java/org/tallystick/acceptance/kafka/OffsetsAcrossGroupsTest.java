@@ -378,7 +378,7 @@ class OffsetsAcrossGroupsTest {
     @Test
     void norDoesOneBeyondTheEndFromAConsumerThatHasAskedAgain() throws IOException {
         loseWhatBillingHadRead();
-        askAndCommitTheLostOffset();
+        askAndCommitTen();
         publish(12);
 
         assertThat(resumed("billing", 0)).isEqualTo(5);
@@ -388,10 +388,10 @@ class OffsetsAcrossGroupsTest {
     void norOnceTheLogHasGrownPastItUntilTheNewRecordsAreRead() throws IOException {
         loseWhatBillingHadRead();
         publish(12);
-        askAndCommitTheLostOffset();
+        askAndCommitTen();
 
         assertThat(resumed("billing", 0)).isEqualTo(5);
-        readAndCommitTheLostOffset(5);
+        readAndCommitTen(5);
         assertThat(resumed("billing", 0)).isEqualTo(10);
     }
 
@@ -405,9 +405,23 @@ class OffsetsAcrossGroupsTest {
             other.assign(List.of(new TopicPartition(TOPIC, 0)));
             GatewayRig.poll(other, 17);
         }
-        readAndCommitTheLostOffset(1);
+        readAndCommitTen(1);
 
         assertThat(resumed("billing", 0)).isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void butAConsumerMayPassUnreadRecordsAfterARecoveryThatHasLostNothing() throws IOException {
+        createTopicIn(1);
+        publish(5);
+        commit("billing", 5);
+        BackupsOfGroupOne.backUp(rig);
+        BackupsOfGroupOne.restoreAndRecover(rig);
+        publish(12);
+        rig.killAndRestartGateway();
+        askAndCommitTen();
+
+        assertThat(resumed("billing", 0)).isEqualTo(10);
     }
 
     private void loseWhatBillingHadRead() throws IOException {
@@ -420,7 +434,7 @@ class OffsetsAcrossGroupsTest {
         GatewayRig.until("the gateway knew of the loss", () -> resumed("billing", 0) == 5);
     }
 
-    private void askAndCommitTheLostOffset() {
+    private void askAndCommitTen() {
         var partition = new TopicPartition(TOPIC, 0);
         try (var consumer = rig.consumer("group.id=billing", "enable.auto.commit=false")) {
             consumer.committed(Set.of(partition), GatewayRig.PATIENCE);
@@ -428,7 +442,7 @@ class OffsetsAcrossGroupsTest {
         }
     }
 
-    private void readAndCommitTheLostOffset(int records) {
+    private void readAndCommitTen(int records) {
         try (var consumer = rig.consumer("group.id=billing", "enable.auto.commit=false", "max.poll.records=1")) {
             consumer.subscribe(List.of(TOPIC));
             GatewayRig.poll(consumer, records);
