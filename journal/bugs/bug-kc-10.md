@@ -24,4 +24,19 @@
 That is 200 microseconds more for a message. [An earlier run](../tags-in-place-of-signatures.md) at 25,000 a second had about the same, which there was 45% more CPU. At the brief's peak it would be 50 more cores.
 So the attempt worked, and was not kept. It ends the [promise](../../docs/promises.md) that no publisher's signature is checked in steady state. It would also need a rule of level 3 for existing topics, and all tests of tags moved to level 2. Neither was written.
 
+**A second attempt** was built in full, since a fix is to be kept even if it costs speed. Home, leader and followers checked every signature, and passed slices on without their tags. All that judged by tags was deleted.
+It needed no level. To a node of the previous release, a new one is like one whose tag is wrong, and `BadSignature` already deals with that. But the [stories](../../docs/internals/stories.md), which charge 85 microseconds for a check, collapsed at 25,000 messages a second. Each row is one run.
+
+| Story | Cores of a node | Acknowledged a second, at worst | Worst delay | Its limit |
+|---|---|---|---|---|
+| `peak` | 3, as in the test | 7,045 | 15.0 s | none |
+| `cut` | 3 | 6,620 | 28.1 s | 1 s |
+| `spam` | 3 | 3,240 | Some messages never arrived. | 1.5 s |
+| `peak` | 5 | 20,940 of 22,625 | 2.4 s | none |
+| `cut` | 6 | 22,255 of 22,625 | 0.9 s | 1 s |
+| `spam` | 6 | 8,175 | 15.5 s | 1.5 s |
+
+Signatures took 2.05 of a node's 4.2 busy cores, so they doubled its work. Even with twice the cores, two flooding liars held every message up for many seconds, while two thirds of the cores were idle. That was not traced.
+A likely part is that each link's checks run one after another. Such a halt is worse than the bug, so the change was left out. Checking one message's signatures on several threads has not been tried, and nor have checks by subscribers.
+
 **Test.** `TagsTest#noSubscriberIsGivenAMessageThatCanHaveNoValidReceipt` is marked.

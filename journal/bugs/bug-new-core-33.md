@@ -8,6 +8,9 @@
 
 **What remains.** By reading: nobody can ask for a checkpoint of the governance log. There the node waits for the next decision, and until then readers need another member. They take nothing false meanwhile.
 
+Two fixes for that were weighed, on paper. If any member could ask for a checkpoint of the governance log, a liar could fill a log that is kept for ever, and under a limit it could use the checkpoints up first.
+The node could also serve the batch under a later batch's certificate, but the thieves can forge more certificates in a row than a range may hold. `#andAlsoInTheGovernanceLog` is marked as expected to fail.
+
 **Tests.** `ServedForgedViewTest#andItHasACheckpointMadeByWhichAReaderCanTakeTheFirstBatchFromIt` and `#evenIfItRestartsFirst`, which fail without the fix.
 
 **Cost.** One checkpoint for each such attack.

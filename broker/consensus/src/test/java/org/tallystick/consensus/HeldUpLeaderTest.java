@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
@@ -20,6 +21,7 @@ class HeldUpLeaderTest {
     private static final int MEMBERS = 7;
     private static final int LIAR = 1;
     private static final int LEADER = 2;
+    private static final int HOME = 3;
     private static final int STUCK = 2;
 
     /** The liar leads it in view 0, and the honest leader in view 1. */
@@ -77,7 +79,25 @@ class HeldUpLeaderTest {
         assertThat(accused).isZero();
     }
 
-    private void fillTheLeadersWindow() {
+    /** The others have started its view without it, and it has missed what they said then. */
+    @Test
+    @KnownBug("NEW-PROGRESS-22")
+    void norIsALeaderAccusedThatCannotStartAViewWhichItEnteredLate() {
+        group.createPartitions(MEMBERS);
+        watchAccusations();
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || !(message instanceof Envelope));
+        liar.lie(new Statement.AskView(HANDED_OVER, 1, false));
+        group.runFor(2_000 * MILLISECOND);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        assertThat(leader.replica.viewOf(HANDED_OVER)).isZero();
+
+        group.hosts.get(HOME).submit(group.firstSlices(HOME, HANDED_OVER, IntStream.of(0), new byte[1]));
+        group.runUntil(() -> leader.height(HANDED_OVER) > 0);
+
+        assertThat(accused).isZero();
+    }
+
+    private void watchAccusations() {
         group.runFor(2_000 * MILLISECOND);
         group.hosts
                 .subList(LEADER, MEMBERS)
@@ -86,6 +106,10 @@ class HeldUpLeaderTest {
                             message instanceof Heartbeat beat ? beat.opinion().accused() : 0;
                     return true;
                 });
+    }
+
+    private void fillTheLeadersWindow() {
+        watchAccusations();
         liar.sends = message -> !(message instanceof Proposal);
         leader.reaches = (_, message) -> !(message instanceof Proposal proposal
                 && proposal.entries().getFirst().batch().partition() == STUCK);

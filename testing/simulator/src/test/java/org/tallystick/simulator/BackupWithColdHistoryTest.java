@@ -349,6 +349,17 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         assertThat(member(CUSTOMS).height(newer.partitionId(0))).isPositive();
     }
 
+    /** The three disks that are left are the floor, but their older batches were only in the stores. */
+    @Test
+    @KnownBug("OPS-1406")
+    void aTopicGoesOnAfterARecoveryThoughEveryStoreHasLostItsOlderMessages() {
+        recover(all.subList(0, 3), all, _ -> all.forEach(this::loseAllButTrimPoints));
+
+        publishInTurn(1);
+
+        assertThat(member(INSURER).height(partition)).isPositive();
+    }
+
     /** Those lack the governance log. */
     private void recoverFromStoresOfLevelTwo() {
         recover(

@@ -306,6 +306,22 @@ public final class RecoveryPlanner {
         return floor == null ? 0 : floor.header().height();
     }
 
+    /** True if a recovery that the floor descends from has given up what the governance log had there in the views of {@code since}. */
+    boolean hasLostGovernanceAt(long height, long since) {
+        int log = Catalog.GOVERNANCE_PARTITION;
+        CertifiedHeader floor = floorOf(holdings.getOrDefault(log, List.of()));
+        long next = floor == null ? 0 : floor.recovery();
+        for (RecoveryBases bases = undisputed().get(next);
+                bases != null && next > since;
+                bases = undisputed().get(next)) {
+            if (height > bases.of(log).height()) {
+                return true;
+            }
+            next = Math.min(next - 1, LeaderSchedule.recoveryOf(bases.of(log).view()));
+        }
+        return false;
+    }
+
     /** True if the partition has a floor, and that was certified before the recovery to which this view belongs. */
     boolean hasFloorFromBefore(int partition, long view) {
         CertifiedHeader floor = floorOf(holdings.getOrDefault(partition, List.of()));

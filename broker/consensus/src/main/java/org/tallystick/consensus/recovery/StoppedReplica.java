@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -25,6 +27,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -259,7 +262,11 @@ public final class StoppedReplica {
 
     /** The same, but it goes on behind any damage that other members' batches bridge. */
     public void supply(RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
+        Set<Integer> lost = partitionsOfLostTopics(reports);
         for (RecoveredPartition stored : partitions) {
+            if (lost.contains(stored.partition())) {
+                continue;
+            }
             try {
                 supplyOne(stored, reports, spares, out);
             } catch (DamagedHistoryException e) {
@@ -281,6 +288,23 @@ public final class StoppedReplica {
                 }
             }
         });
+    }
+
+    /**
+     * Those whose placement an earlier recovery gave up. Only this folder's own governance log tells, since the kept one may have grown
+     * past that height. A plan would keep their batches where nobody could read or rescue them.
+     */
+    private Set<Integer> partitionsOfLostTopics(RecoveryPlanner reports) {
+        var lost = new HashSet<Integer>();
+        var catalog = new Catalog(seat.roster());
+        for (Batch batch : governance) {
+            for (Placement placed : catalog.apply(batch)) {
+                if (reports.hasLostGovernanceAt(batch.height(), catalog.recovery())) {
+                    placed.partitions().forEach(lost::add);
+                }
+            }
+        }
+        return lost;
     }
 
     private void supplyOne(
