@@ -476,6 +476,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-kafka-61](bug-new-kafka-61.md) | NEW-KAFKA-61: a failover to a second gateway doubled a busy kafkajs producer's records |
 | [bug-new-kafka-62](bug-new-kafka-62.md) | NEW-KAFKA-62: a consumer that was behind in one partition was told a false end of the others |
 | [bug-new-kafka-63](bug-new-kafka-63.md) | NEW-KAFKA-63: a fetch of receipts ignored its size limit |
+| [bug-core-1405](bug-core-1405.md) | CORE-1405: the promise check's `backlog` failed after a recovery, which is NEW-KAFKA-70 |
 | [bug-new-kafka-70](bug-new-kafka-70.md) | NEW-KAFKA-70: after a recovery, some records of running Java producers fail |
 | [bug-new-kafka-71](bug-new-kafka-71.md) | NEW-KAFKA-71: a kafkajs heartbeat whose answer was held up was logged twice |
 | [bug-new-kafka-72](bug-new-kafka-72.md) | NEW-KAFKA-72: a kafkajs send fails if an equal record had a timestamp 27 s older |

@@ -1,0 +1,10 @@
+# CORE-1405: the promise check's `backlog` failed after a recovery (it is NEW-KAFKA-70)
+
+**Found by** a model that ran the promise check and had not written the gateway, with seven members and seed 140103, on 4b8dffdf1.
+
+**How it showed.** After an outage, a restart of the gateway and a recovery that lost nothing, 160 records of a patient Java producer failed with `UNKNOWN_SERVER_ERROR`. Nothing was lost or doubled.
+
+**Cause, from the run's record.** All 160 were in one of four partitions. Only there had a batch of that producer been logged and not acknowledged, 57 ms before the outage. It was the first to fail.
+The producer had logged only 12 records there, so its run had not reached the 16 batches after which it keeps its publisher ID. The new gateway therefore could not rule out that the logged record was another producer's.
+
+That is the last of the cases that [NEW-KAFKA-70](bug-new-kafka-70.md#the-search) leaves open. Nothing was changed, and the scenario will fail again whenever its outage meets such a batch.
