@@ -750,6 +750,13 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-208](bug-ops-208.md) | OPS-208: the doctor found no problem where there was one |
 | [bug-ops-1001](bug-ops-1001.md) | OPS-1001: a member was let stop while two others could not reach each other |
 | [bug-ops-1007](bug-ops-1007.md) | OPS-1007: at level 3, the previous release's `subscribe --idle` printed nothing and exited 0 |
+| [bug-ops-1401](bug-ops-1401.md) | OPS-1401: a rescue passed over a lost branch that was shorter than the kept one |
+| [bug-ops-1402](bug-ops-1402.md) | OPS-1402: a bucket that throttled one prefix made a recovery lose that topic, with no `LOSS` |
+| [bug-ops-1403](bug-ops-1403.md) | OPS-1403: a recovery called a store that was away damaged |
+| [bug-ops-1404](bug-ops-1404.md) | OPS-1404: `report`'s advice for a damaged folder left the group halted |
+| [bug-ops-1405](bug-ops-1405.md) | OPS-1405: a second rescue repeated the first recovery's messages |
+| [bug-ops-1407](bug-ops-1407.md) | OPS-1407: `enact` promised that a second recovery would save a late member's decisions |
+| [bug-core-1403](bug-core-1403.md) | CORE-1403: a folder that was rebuilt before the vote got the new level's stamp |
 | [bug-ops-1301](bug-ops-1301.md) | OPS-1301: metrics showed a newcomer under its predecessor's name |
 | [bug-kb-2](bug-kb-2.md) | KB-2: a recovery after changes of keys lost what the stores held |
 | [bug-new-progress-101](bug-new-progress-101.md) | NEW-PROGRESS-101: a height that a liar had hidden stayed hidden after it stopped lying |

@@ -16,13 +16,18 @@ public record ColdStore(ObjectStore objects, Seal seal, ColdSettings settings) i
                 .readOnFrom(new ColdLog(new NodeBucket(this, seat, new ColdCounters(_ -> {})), store, settings));
     }
 
-    /** For a recovery, after {@link #serveReadsOf}. Open the store anew to see the result. */
+    /** The same, but no failure of the store counts as damage. */
+    public void serveRecoveryOf(Store store, Seat seat) {
+        store.localLog().readOnFrom(new ColdLog(NodeBucket.forARecovery(this, seat), store, settings));
+    }
+
+    /** For a recovery, after {@link #serveRecoveryOf}. Open the store anew to see the result. */
     public BackupUpdate updateOf(Store store, Journal journal, Seat seat, Consumer<String> notes) {
-        return new BackupUpdate(store, journal, new NodeBucket(this, seat, new ColdCounters(_ -> {})), seat, notes);
+        return new BackupUpdate(store, journal, NodeBucket.forARecovery(this, seat), seat, notes);
     }
 
     public GivenUpSegments givenUpBy(Seat seat) {
-        return new GivenUpSegments(new NodeBucket(this, seat, new ColdCounters(_ -> {})));
+        return new GivenUpSegments(NodeBucket.forARecovery(this, seat));
     }
 
     /** Tries all that the node will do with the store, on an object of its own. It leaves nothing behind. */

@@ -3,21 +3,30 @@ package org.tallystick.cold;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.segment.SegmentDirectory;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.storage.history.Remains;
 
 /** What an object store holds of the batches that a recovery does not keep. It needs no data folder, and no topic's creation. */
 public final class GivenUpSegments {
     private final NodeBucket bucket;
+    private final Set<RescuedHeights> handedOut = new LinkedHashSet<>();
+    private @Nullable Map<Integer, List<RescuedHeights>> rescuedByPartition;
 
     GivenUpSegments(NodeBucket bucket) {
         this.bucket = bucket;
@@ -28,12 +37,48 @@ public final class GivenUpSegments {
     }
 
     /** Those that reach beyond that height, by the last recovery before they were written. Each recovery's are of one branch. */
-    public SortedMap<Integer, Remains> above(int partition, long height) throws IOException {
-        var branches = new TreeMap<Integer, Remains>();
-        bucket.namesFrom(partition, height + 1, BackupUpdate.MAX_SEGMENTS).stream()
-                .collect(Collectors.groupingBy(SegmentName::recovery))
-                .forEach((recovery, names) -> branches.put(recovery, new Segments(bucket, names)));
+    private SortedMap<Integer, List<SegmentName>> above(int partition, long height) throws IOException {
+        return bucket.namesFrom(partition, height + 1, BackupUpdate.MAX_SEGMENTS).stream()
+                .collect(Collectors.groupingBy(SegmentName::recovery, TreeMap::new, Collectors.toList()));
+    }
+
+    /**
+     * What that plan does not keep of each branch, but for what was rescued after an earlier plan, since that has been sent again (P4).
+     *
+     * @param keptHeight of the branch that was logged after that recovery
+     */
+    public List<Remains> lostIn(int plan, int partition, IntToLongFunction keptHeight) throws IOException {
+        if (rescuedByPartition == null) {
+            rescuedByPartition = bucket.rescued().stream().collect(Collectors.groupingBy(RescuedHeights::partition));
+        }
+        List<RescuedHeights> rescued = rescuedByPartition.getOrDefault(partition, List.of());
+        var branches = new ArrayList<Remains>();
+        long least = IntStream.range(0, plan).mapToLong(keptHeight).min().orElseThrow();
+        above(partition, least).headMap(plan).forEach((branch, names) -> {
+            long kept = keptHeight.applyAsLong(branch);
+            long last = names.getLast().lastHeight();
+            if (last > kept) {
+                List<RescuedHeights> earlier = rescued.stream()
+                        .filter(done -> done.branch() == branch && done.plan() < plan)
+                        .toList();
+                branches.add(new Segments(bucket, names, kept, earlier));
+                handedOut.add(new RescuedHeights(plan, partition, branch, kept, last));
+            }
+        });
         return branches;
+    }
+
+    /** Call it once all that {@link #lostIn} has returned is stored elsewhere. */
+    public void noteRescue() throws IOException {
+        var all = new LinkedHashSet<>(bucket.rescued());
+        if (all.addAll(handedOut)) {
+            bucket.putRescued(List.copyOf(all));
+        }
+    }
+
+    /** The last recovery that the node had enacted when it wrote to the store. */
+    public RecoveryBases enacted() throws IOException {
+        return bucket.decisions().map(StoredDecisions::enacted).orElse(RecoveryBases.NONE);
     }
 
     /** Their messages are now stored elsewhere, so a {@linkplain LostTopics lost topic's} segments may expire. */
@@ -43,9 +88,19 @@ public final class GivenUpSegments {
         }
     }
 
-    private record Segments(NodeBucket bucket, List<SegmentName> names) implements Remains {
+    private record Segments(NodeBucket bucket, List<SegmentName> names, long keptHeight, List<RescuedHeights> rescued)
+            implements Remains {
         @Override
         public long nextAfter(long height) {
+            long next = nextStoredAfter(Math.max(height, keptHeight));
+            return rescued.stream()
+                    .filter(done -> done.has(next))
+                    .findFirst()
+                    .map(done -> nextAfter(done.lastHeight()))
+                    .orElse(next);
+        }
+
+        private long nextStoredAfter(long height) {
             return names.stream()
                     .filter(name -> name.lastHeight() > height)
                     .mapToLong(name -> Math.max(name.afterHeight(), height) + 1)

@@ -23,6 +23,7 @@ import org.tallystick.consensus.durable.ResumePoint;
 import org.tallystick.consensus.env.ColdReadException;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
@@ -49,16 +50,27 @@ final class NodeBucket {
     private final Seal seal;
     private final ColdCounters counters;
     private final String prefix;
+    private final boolean guessesDamage;
     private volatile boolean isSealKnown;
     private volatile boolean isStamped;
     private volatile boolean isClosed;
 
     NodeBucket(ColdStore store, Seat seat, ColdCounters counters) {
+        this(store, seat, counters, true);
+    }
+
+    private NodeBucket(ColdStore store, Seat seat, ColdCounters counters, boolean guessesDamage) {
+        this.guessesDamage = guessesDamage;
         this.counters = counters;
         objects = store.objects();
         seal = store.seal();
         prefix = seat.roster().exchange().toString().substring(0, 16) + "/seat-" + seat.member() + "-group-"
                 + seat.groupId() + "/";
+    }
+
+    /** A recovery gives up what is damaged, so there an object that fails is an outage, however often it does (P1). */
+    static NodeBucket forARecovery(ColdStore store, Seat seat) {
+        return new NodeBucket(store, seat, new ColdCounters(_ -> {}), false);
     }
 
     /** Within the task, whatever needs the store throws {@link ColdReadException}. */
@@ -169,6 +181,19 @@ final class NodeBucket {
 
     void deleteRelease(int partition) throws IOException {
         delete(releaseKeyOf(partition));
+    }
+
+    void putRescued(List<RescuedHeights> all) throws IOException {
+        store(rescuesKey(), seal.close(rescuesKey(), new ByteWriter().list(all).toArray()));
+    }
+
+    List<RescuedHeights> rescued() throws IOException {
+        return sealed(
+                        Catalog.GOVERNANCE_PARTITION,
+                        "the list of rescues",
+                        rescuesKey(),
+                        in -> in.list(MAX_FOLDERS, RescuedHeights::read))
+                .orElse(List.of());
     }
 
     /** The names of the partition's stored trim points that sort after this one. */
@@ -308,6 +333,12 @@ final class NodeBucket {
                 if (isTimeout(e) || !servesAStamp()) {
                     throw e;
                 }
+                if (failures == FAILURES_OF_A_DAMAGED_OBJECT && !guessesDamage) {
+                    throw new IOException(
+                            "The object " + key + " keeps failing: " + e.getMessage()
+                                    + ". Only if the store's own checks say that it is lost for good, delete it",
+                            e);
+                }
                 MalformedException.require(
                         failures < FAILURES_OF_A_DAMAGED_OBJECT, "it cannot be read: " + e.getMessage());
             }
@@ -418,6 +449,10 @@ final class NodeBucket {
 
     private String decisionsKey() {
         return prefix + "decisions";
+    }
+
+    private String rescuesKey() {
+        return prefix + "rescues";
     }
 
     private String reserveKey() {

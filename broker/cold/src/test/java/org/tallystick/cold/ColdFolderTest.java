@@ -54,6 +54,56 @@ class ColdFolderTest extends ColdHistoryContract {
         assertThatThrownBy(() -> unmounted.list("a/", "a/", 1)).hasMessageContaining("mounted");
     }
 
+    /** OPS-1402. */
+    @Test
+    void aRecoveryTakesNoObjectThatKeepsFailingForDamaged() throws IOException {
+        ColdStore cold = storeWithTwentyBatches();
+        objects.unreadable.addAll(objects.segments());
+
+        Remains remains =
+                cold.givenUpBy(log.seat()).lostIn(1, PARTITION, _ -> 0).getFirst();
+        assertThatThrownBy(() -> remains.rangeWith(1))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("keeps failing");
+        try (var empty = new ColdNode(Files.createDirectory(folder.resolve("empty")), log, null, ColdNode.SEAL)) {
+            BackupUpdate update = cold.updateOf(empty.store, empty.store, log.seat(), _ -> {});
+            assertThatThrownBy(() -> update.addWhatFollows(JournalRecord.RecoveryStatus.NONE))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("keeps failing");
+        }
+    }
+
+    /** OPS-1405. */
+    @Test
+    void aRescueLeavesOutWhatWasRescuedAfterAnEarlierRecovery() throws IOException {
+        ColdStore cold = storeWithTwentyBatches();
+        GivenUpSegments first = cold.givenUpBy(log.seat());
+        assertThat(first.lostIn(1, PARTITION, _ -> 10)).hasSize(1);
+        assertThat(cold.givenUpBy(log.seat())
+                        .lostIn(2, PARTITION, _ -> 5)
+                        .getFirst()
+                        .nextAfter(10))
+                .isEqualTo(11);
+
+        first.noteRescue();
+
+        Remains second = cold.givenUpBy(log.seat()).lostIn(2, PARTITION, _ -> 5).getFirst();
+        assertThat(second.nextAfter(9)).isEqualTo(10);
+        assertThat(second.nextAfter(10)).isEqualTo(Long.MAX_VALUE);
+        assertThat(cold.givenUpBy(log.seat())
+                        .lostIn(1, PARTITION, _ -> 10)
+                        .getFirst()
+                        .nextAfter(0))
+                .isEqualTo(11);
+    }
+
+    private ColdStore storeWithTwentyBatches() {
+        log.publish(20, 1000);
+        node.follow();
+        goCold();
+        return new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS);
+    }
+
     @Test
     void aSegmentThatIsNotFullWaitsAndATinyOneWaitsLonger() {
         log.publish(1, 10);
@@ -663,9 +713,8 @@ class ColdFolderTest extends ColdHistoryContract {
 
         Remains remains = new ColdStore(objects, ColdNode.SEAL, ColdNode.SETTINGS)
                 .givenUpBy(log.seat())
-                .above(PARTITION, 3)
-                .firstEntry()
-                .getValue();
+                .lostIn(1, PARTITION, _ -> 3)
+                .getFirst();
 
         assertThat(remains.nextAfter(3)).isEqualTo(4);
         assertThat(remains.rangeWith(10)).isEmpty();

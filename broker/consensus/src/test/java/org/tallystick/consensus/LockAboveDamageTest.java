@@ -1,8 +1,10 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
@@ -41,6 +44,7 @@ class LockAboveDamageTest {
     private final MemoryExchange exchange = new MemoryExchange(1);
     private final List<CertifiedRange> log;
     private final QuorumProof lock;
+    private boolean isStoreAway;
 
     LockAboveDamageTest() {
         exchange.govern(new CreateTopic("topic", 1));
@@ -84,6 +88,16 @@ class LockAboveDamageTest {
         assertThat(planWith(0).bases().givesUp(lock.leaf())).isFalse();
     }
 
+    /** OPS-1403. */
+    @Test
+    void aStoreThatIsAwayIsNoDamageAndFailsTheStep() {
+        isStoreAway = true;
+
+        assertThatThrownBy(() -> damagedDisk().supply(new RecoveryPlanner(exchange.roster, 0, 1), _ -> {}))
+                .hasMessage("The store is away");
+        assertThatThrownBy(() -> planWith(0)).hasMessage("The store is away");
+    }
+
     private RecoveryPlanner.Outcome planWith(int holders) throws InvalidProofException {
         CertifiedRange governance =
                 exchange.node(0, 0).log(Catalog.GOVERNANCE_PARTITION).getLast();
@@ -112,7 +126,12 @@ class LockAboveDamageTest {
         InvocationHandler answers = (_, method, arguments) -> switch (method.getName()) {
             case "height" -> 2L;
             case "startHeight" -> 0L;
-            default -> Optional.of(log.getFirst()).filter(_ -> (long) arguments[1] == 0);
+            default -> {
+                if (isStoreAway) {
+                    throw DamagedHistoryException.outage("The store is away", new IOException());
+                }
+                yield Optional.of(log.getFirst()).filter(_ -> (long) arguments[1] == 0);
+            }
         };
         var history = (History)
                 Proxy.newProxyInstance(History.class.getClassLoader(), new Class<?>[] {History.class}, answers);

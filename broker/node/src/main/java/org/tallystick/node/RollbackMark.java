@@ -86,7 +86,7 @@ public final class RollbackMark {
     }
 
     /** It changes nothing. */
-    boolean showsTheLatestFolder() {
+    public boolean showsTheLatestFolder() {
         try {
             return follows(read(outside), read(inside).orElse(0));
         } catch (IOException unreadable) {

@@ -220,6 +220,19 @@ class RollbackMarkTest {
         assertThat(recovery.report(1).hash()).isNotEqualTo(first.hash());
     }
 
+    /** OPS-1404. That is how an operator tries a damaged folder without its index. */
+    @Test
+    void aReportFromACopyOfTheFolderThatHasReportedLeavesThatOneTheLatest() throws IOException {
+        var recovery = new NodeRecovery(config, root.resolve("recovery"), _ -> {});
+        recovery.report(1);
+        Path original = copyOf(config.dataFolder());
+        recovery.report(1);
+
+        putInPlace(original, config.dataFolder());
+
+        assertThat(startsWithAmnesia()).isFalse();
+    }
+
     @Test
     void aFolderOfLevelOneThatLoggedInPlaceIsTheLatestThoughItsOldKeyFileIsGone() throws IOException {
         Path next = Files.move(config.keyFile(), config.keyFile().resolveSibling("next.key"));

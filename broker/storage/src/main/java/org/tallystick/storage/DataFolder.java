@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.FileDisk;
@@ -40,7 +41,7 @@ public final class DataFolder {
             opened.push(disk);
             var random = new SecureRandom();
             // Opening the index changes its files, so first make sure that they are this node's.
-            FolderStamp.claim(disk, seat, random);
+            FolderStamp.claim(disk, seat, random, FormatLevel.SECOND);
             // And it takes some room, which on a full disk only the drafts can give.
             ImmutableFile.deleteDrafts(disk);
             KeyValueStore index = RocksStore.open(folder.resolve(INDEX), notes);

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.journal.Checksums;
 import org.tallystick.storage.journal.FolderStamp;
 
@@ -35,6 +39,19 @@ class FolderFormatTest {
         assertThat(HASHES)
                 .as("see testing/samples/README.md")
                 .containsEntry(versionOf(testStore), HexFormat.of().formatHex(sha256.digest(), 0, 8));
+    }
+
+    /** CORE-1403. */
+    @Test
+    void theReleaseOfLevelTwoCanOpenANewFolderUntilThatHasALaterBatch(@TempDir Path folder) throws IOException {
+        Path stamp = folder.resolve(FolderStamp.FILE);
+        try (Store store = DataFolder.open(folder, new Seat(SampleRecords.ROSTER, 0, 0), _ -> {})) {
+            assertThat(ByteBuffer.wrap(Files.readAllBytes(stamp)).getShort(8)).isEqualTo((short) 12);
+
+            store.appendAndSync(new BatchSource().createTopics());
+
+            assertThat(ByteBuffer.wrap(Files.readAllBytes(stamp)).getShort(8)).isEqualTo((short) 13);
+        }
     }
 
     @Test

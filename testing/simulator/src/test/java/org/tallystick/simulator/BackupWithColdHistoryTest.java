@@ -310,9 +310,8 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         recoverFromStoresOfLevelTwo();
         GivenUpSegments givenUp =
                 bucket.open().givenUpBy(new Seat(exchange.context().keyring().latest(), 0, CUSTOMS));
-        assertThat(givenUp.above(lost.partitionId(0), 0)
-                        .firstEntry()
-                        .getValue()
+        assertThat(givenUp.lostIn(1, lost.partitionId(0), _ -> 0)
+                        .getFirst()
                         .rangeWith(1)
                         .orElseThrow()
                         .first()

@@ -221,13 +221,21 @@ public final class StoppedReplica {
                 CertifiedRange last = read(partition, height - 1);
                 return CertifiedHeader.of(last, last.batches().size() - 1);
             } catch (DamagedHistoryException e) {
-                onDamage.accept(e);
+                onDamage.accept(unlessAnOutage(e));
                 if (height <= history.startHeight(partition)) {
                     break;
                 }
             }
         }
         return null;
+    }
+
+    /** An outage fails the whole step. The members would otherwise give up batches that are only out of reach (P1). */
+    private static DamagedHistoryException unlessAnOutage(DamagedHistoryException failure) {
+        if (failure.isOutage()) {
+            throw failure;
+        }
+        return failure;
     }
 
     /** Damage further on must not take the intact batches before it along. */
@@ -270,7 +278,7 @@ public final class StoppedReplica {
             try {
                 supplyOne(stored, reports, spares, out);
             } catch (DamagedHistoryException e) {
-                damage.put(stored.partition(), e);
+                damage.put(stored.partition(), unlessAnOutage(e));
             }
         }
         stranded.forEach((partition, end) -> {
@@ -448,7 +456,10 @@ public final class StoppedReplica {
                     + head.height()
                     + ", and the recovery keeps only "
                     + bases.basesAfter(stored.partition(), view).getLast().height()
-                    + ". If nobody has published since, a recovery with a higher number and this node's report saves them."
+                    + (stored.partition() == Catalog.GOVERNANCE_PARTITION
+                            ? ". If the other nodes have not run"
+                            : ". If nobody has published")
+                    + " since, a recovery with a higher number and this node's report saves them."
                     + " Otherwise keep the data folder as their only copy, and start the node with an empty one.");
         }
     }

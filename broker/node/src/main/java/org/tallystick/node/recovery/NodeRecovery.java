@@ -67,6 +67,10 @@ public final class NodeRecovery {
     /** The age up to which a decision counts as new, and the 30 s by which two clocks may differ. */
     private static final long COPY_DELAY_MILLIS = 120_000;
 
+    private static final String WAIT_FOR_THE_STORE =
+            " No file was written. Run this command again once cold history can be read."
+                    + " Only if the store is lost for good, take \"cold\" out of the configuration for this command.";
+
     private final NodeConfig config;
     private final Seat seat;
     private final RecoveryFolder folder;
@@ -104,7 +108,13 @@ public final class NodeRecovery {
     /** Halts the node and writes its report. The recovery excuses a restore before this, and no later one. */
     public Reported report(int number) throws IOException {
         boolean hasCold = onDataFolder((store, cold) -> {
-            RecoveredState state = new RollbackMark(config, _ -> {}).settle(store, store.recovered());
+            var mark = new RollbackMark(config, _ -> {});
+            RecoveredState stored = store.recovered();
+            JournalRecord.RecoveryStatus status = stored.recovery();
+            // This may be a copy of the folder that has reported. Neither has voted since, so neither becomes an old
+            // one.
+            boolean isRepeated = status.isHalted() && status.reportedFor() == number && mark.showsTheLatestFolder();
+            RecoveredState state = isRepeated ? stored : mark.settle(store, stored);
             new SetAsideHistory(store, seat, folder).putBack(journalOf(store));
             return addColdHistory(store, cold, state, (_, _) -> Optional.empty());
         });
@@ -352,7 +362,7 @@ public final class NodeRecovery {
                 }
             }
             problems.forEach(notes);
-            return new Enacted(plan, into.finish());
+            return new Enacted(plan, into.finish() && new RollbackMark(config, _ -> {}).showsTheLatestFolder());
         });
     }
 
@@ -386,8 +396,7 @@ public final class NodeRecovery {
                 throw new ConfigException(
                         "Cold history cannot be read (" + e.getMessage()
                                 + "), and may hold messages that this restored or"
-                                + " empty data folder lacks. No file was written. Run this command again once it can be read. Only if the store is lost"
-                                + " for good, take \"cold\" out of the configuration for this command.",
+                                + " empty data folder lacks." + WAIT_FOR_THE_STORE,
                         e);
             }
             noteOutage(e);
@@ -444,7 +453,7 @@ public final class NodeRecovery {
         try (cold;
                 Store store = DataFolder.open(config.dataFolder(), seat, notes)) {
             if (cold != null) {
-                cold.serveReadsOf(store, seat);
+                cold.serveRecoveryOf(store, seat);
             }
             if (isFolderNew) {
                 config.closeDataFolderToOthers(notes);
@@ -454,6 +463,9 @@ public final class NodeRecovery {
         } catch (StorageException | RecoveryRefusedException e) {
             throw new ConfigException(String.valueOf(e.getMessage()), e);
         } catch (DamagedHistoryException e) {
+            if (e.isOutage()) {
+                throw new ConfigException(firstLineOf(e) + WAIT_FOR_THE_STORE, e);
+            }
             throw new ConfigException(
                     "This node's history is damaged: " + firstLineOf(e) + indexAdvice()
                             + " Then, if the node has not reported yet, start it and let it repair that from its peers."

@@ -16,6 +16,7 @@ import org.tallystick.config.ConfigException;
 import org.tallystick.config.Folders;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.SignedRecovery;
@@ -82,8 +83,11 @@ public final class Rescue {
     }
 
     private void write(Store store, @Nullable GivenUpSegments cold, Sink sink) throws IOException {
+        RecoveredState state = store.recovered();
+        var kept = new KeptHeights(
+                bases, List.of(state.recovery().enacted(), cold == null ? RecoveryBases.NONE : cold.enacted()));
         var onDisk = new HashMap<Integer, RecoveredPartition>();
-        store.recovered().partitions().forEach(stored -> onDisk.put(stored.partition(), stored));
+        state.partitions().forEach(stored -> onDisk.put(stored.partition(), stored));
         var partitions = new TreeSet<>(onDisk.keySet());
         Map<Integer, SetAside> setAside = SetAsideHistory.keptBy(RecoveryBases.NONE, store, config.seat(), files);
         partitions.addAll(setAside.keySet());
@@ -99,38 +103,34 @@ public final class Rescue {
                         .rangeWith(Math.max(1, store.height(partition)))
                         .map(last -> last.certificate().leaf().view())
                         .orElse(lockView);
-                lost.add(certified, keptHeight(partition, Math.min(headView, lockView)));
-                lost.add(new Locked(stored.lockedBatches()), keptHeight(partition, lockView));
+                lost.add(certified, kept.of(partition, Math.min(headView, lockView)));
+                lost.add(new Locked(stored.lockedBatches()), kept.of(partition, lockView));
             }
             SetAside aside = setAside.get(partition);
             if (aside != null) {
-                lost.add(aside, keptHeight(partition, aside.end().leaf().view()));
+                lost.add(aside, kept.of(partition, aside.end().leaf().view()));
             }
             if (cold != null) {
-                cold.above(partition, keptHeight(partition, 0))
-                        .forEach((recovery, segments) -> lost.add(
-                                segments,
-                                keptHeight(
+                cold.lostIn(
+                                bases.number(),
+                                partition,
+                                recovery -> kept.of(
                                         partition,
                                         LeaderSchedule.firstViewOf(
-                                                recovery, roster.members().size()))));
+                                                recovery, roster.members().size())))
+                        .forEach(branch -> lost.add(branch, 0));
             }
             lost.writeTo(sink);
         }
         sink.sync();
+        if (cold != null) {
+            cold.noteRescue();
+        }
         for (int partition : partitions) {
             if (cold != null && bases.of(partition).height() == 0) {
                 cold.release(partition);
             }
         }
-    }
-
-    /** How much is kept of a log that ends in that view. */
-    private long keptHeight(int partition, long view) {
-        return bases.basesAfter(partition, view).stream()
-                .mapToLong(RecoveryBases.Base::height)
-                .min()
-                .orElse(Long.MAX_VALUE);
     }
 
     /** Batches that have no certificate here, lowest first. Another node may have had one. */

@@ -32,9 +32,16 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
 
     /** Reads the stamp and checks that it is this node's, or stamps a folder that has no data yet. */
     public static FolderStamp claim(Disk disk, Seat seat, RandomGenerator random) throws IOException {
+        return claim(disk, seat, random, FormatLevel.LATEST);
+    }
+
+    /** @param firstLevel what a new folder is stamped for. The release of that level can open it until it holds a later batch */
+    public static FolderStamp claim(Disk disk, Seat seat, RandomGenerator random, int firstLevel) throws IOException {
         if (!disk.list().contains(FILE)) {
             return create(
-                    disk, new FolderStamp(seat.roster().exchange(), seat.groupId(), seat.member(), random.nextLong()));
+                    disk,
+                    new FolderStamp(seat.roster().exchange(), seat.groupId(), seat.member(), random.nextLong()),
+                    firstLevel);
         }
         byte[] bytes = bytesOn(disk);
         FolderStamp stamp = read(disk, bytes);
@@ -95,13 +102,13 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
         return new FolderStamp(Digest.read(in), in.u16(), in.u8(), in.i64());
     }
 
-    private static FolderStamp create(Disk disk, FolderStamp stamp) throws IOException {
+    private static FolderStamp create(Disk disk, FolderStamp stamp, int level) throws IOException {
         requireNoJournal(disk);
         // The first segment comes first, so a stamped folder with no segment has lost it.
         if (Segments.sizes(disk).isEmpty()) {
             disk.create(Segments.name(0));
         }
-        stamp.writeTo(disk, VERSION);
+        stamp.writeTo(disk, versionFor(level));
         return stamp;
     }
 

@@ -132,7 +132,7 @@ public final class SimulatedMachine {
         Store store = storage.openStore(Runnable::run, _ -> {});
         SimulatedBucket bucket = storage.bucket();
         if (bucket != null) {
-            bucket.open().serveReadsOf(store, seat);
+            bucket.open().serveRecoveryOf(store, seat);
         }
         RecoveredState recovered = store.recovered();
         storage.onRecovered(recovered);
