@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,7 +26,6 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.governance.RecoveryBases;
@@ -270,7 +268,9 @@ public final class StoppedReplica {
 
     /** The same, but it goes on behind any damage that other members' batches bridge. */
     public void supply(RecoveryPlanner reports, Spares spares, Consumer<SuppliedRange> out) {
-        Set<Integer> lost = partitionsOfLostTopics(reports);
+        // Only this folder's governance log tells which of its topics an earlier recovery lost. A plan would keep
+        // their batches where nobody could read or rescue them.
+        Set<Integer> lost = Placements.partitionsPlaced(seat.roster(), governance, reports::hasLostGovernanceAt);
         for (RecoveredPartition stored : partitions) {
             if (lost.contains(stored.partition())) {
                 continue;
@@ -296,23 +296,6 @@ public final class StoppedReplica {
                 }
             }
         });
-    }
-
-    /**
-     * Those whose placement an earlier recovery gave up. Only this folder's own governance log tells, since the kept one may have grown
-     * past that height. A plan would keep their batches where nobody could read or rescue them.
-     */
-    private Set<Integer> partitionsOfLostTopics(RecoveryPlanner reports) {
-        var lost = new HashSet<Integer>();
-        var catalog = new Catalog(seat.roster());
-        for (Batch batch : governance) {
-            for (Placement placed : catalog.apply(batch)) {
-                if (reports.hasLostGovernanceAt(batch.height(), catalog.recovery())) {
-                    placed.partitions().forEach(lost::add);
-                }
-            }
-        }
-        return lost;
     }
 
     private void supplyOne(

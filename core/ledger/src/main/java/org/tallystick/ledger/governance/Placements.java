@@ -1,11 +1,14 @@
 package org.tallystick.ledger.governance;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Accumulator;
@@ -115,6 +118,20 @@ public final class Placements {
             catalog.placements().learn(rangeFrom.apply(statedAt));
         }
         return catalog.placements().prove(lastPartition);
+    }
+
+    /** The partitions that this log places where the test holds, which is given the height and the last recovery stated by then. */
+    public static Set<Integer> partitionsPlaced(Roster roster, List<Batch> log, BiPredicate<Long, Integer> where) {
+        var catalog = new Catalog(roster);
+        var partitions = new HashSet<Integer>();
+        for (Batch batch : log) {
+            for (Placement placed : catalog.apply(batch)) {
+                if (where.test(batch.height(), catalog.recovery())) {
+                    placed.partitions().forEach(partitions::add);
+                }
+            }
+        }
+        return partitions;
     }
 
     /** It hashes all the placements, so keep the result. */
