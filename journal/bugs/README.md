@@ -771,5 +771,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1203](bug-gw-1203.md) | GW-1203: half of aiokafka's clients could not start while the standby was down |
 | [bug-core-1401](bug-core-1401.md) | CORE-1401: with one member's clock ahead, the older process of a named ID fenced the newer |
 | [bug-core-1402](bug-core-1402.md) | CORE-1402: `isHeldUp` was false for a subscriber that began in an outage |
+| [bug-lib-1502](bug-lib-1502.md) | LIB-1502: `isHeldUp` was false after another kind of reader had stopped a lone one |
+| [bug-lib-1503](bug-lib-1503.md) | LIB-1503: a replaced lone reader freed the name, and another kind started beside its successor |
 | [bug-lib-1201](bug-lib-1201.md) | LIB-1201: after a recovery, an app that reaches only its home could not create an encrypted topic |
 | [bug-gw-1202](bug-gw-1202.md) | GW-1202: a refused Streams job leaked its secrets once it was restarted |

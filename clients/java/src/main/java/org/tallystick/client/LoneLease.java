@@ -35,11 +35,15 @@ final class LoneLease {
     private final Subscriber subscriber;
     private final Register register;
 
-    /** Turns follow each other, and only they use the next two fields. */
+    /** Turns follow each other, and only they use the next three fields. */
     private CompletableFuture<?> turn = CompletableFuture.completedFuture(null);
 
     private @Nullable Version written;
     private long writtenAtNanos;
+
+    /** Whether its last renewal failed at first, as it does while another lone reader renews the entry too. */
+    private boolean isContested;
+
     private volatile boolean isEnded;
 
     /** Tells a rival apart from a failure to find out. */
@@ -64,6 +68,10 @@ final class LoneLease {
     /** Fails only if another kind of reader is at work. Otherwise the entry is renewed for as long as the subscriber reads the topic. */
     CompletableFuture<Void> take() {
         return inTurn().thenRun(this::beatLater);
+    }
+
+    boolean isFor(String topic) {
+        return reading.topic().equals(topic);
     }
 
     private void beatLater() {
@@ -104,8 +112,17 @@ final class LoneLease {
         }
         Version last = written;
         if (last != null && System.nanoTime() - writtenAtNanos < LENGTH.toNanos()) {
-            return writeAfter(last).exceptionallyCompose(error -> enter(null, 0));
+            isContested = false;
+            return writeAfter(last).exceptionallyCompose(error -> {
+                isContested = true;
+                // Another lone reader may have replaced the entry and given it back, which lets any kind in.
+                return callTheRollAndEnter();
+            });
         }
+        return callTheRollAndEnter();
+    }
+
+    private CompletableFuture<Void> callTheRollAndEnter() {
         return RollCall.isReadByKafkasConsumers(client, reading)
                 .orTimeout(PATIENCE.plus(RollCall.PATIENCE).toNanos(), TimeUnit.NANOSECONDS)
                 .thenCompose(isRead -> {
@@ -155,13 +172,13 @@ final class LoneLease {
                 });
     }
 
-    /** It never fails, since an entry that is left behind lapses. It leaves a successor's entry alone. */
+    /** It never fails, since an entry that is left behind lapses. It leaves the entry to any other lone reader that renews it. */
     synchronized CompletableFuture<?> giveBack() {
         if (!isEnded) {
             isEnded = true;
             turn = turn.thenCompose(free -> {
                         Version last = written;
-                        return last == null
+                        return last == null || isContested
                                 ? CompletableFuture.completedFuture(null)
                                 : patiently(register.replace(last, GroupAssignment.EMPTY.encode()));
                     })

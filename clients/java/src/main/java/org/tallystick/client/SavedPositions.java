@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,8 +54,8 @@ public final class SavedPositions implements AutoCloseable {
     private final PositionStore own;
     private final PositionStore commits;
 
-    /** By the topics that it has resumed. */
-    private final Map<String, LoneLease> leases = new ConcurrentHashMap<>();
+    /** Each stays until it has been given back. */
+    private final List<LoneLease> leases = new CopyOnWriteArrayList<>();
 
     /** Only the write whose turn it is uses it. */
     private final SaveFence fence = new SaveFence();
@@ -120,14 +120,18 @@ public final class SavedPositions implements AutoCloseable {
         reopen();
         Runnable requireOpen = untilClosed();
         var lease = new LoneLease(client, group, topic, subscriber);
-        LoneLease earlier = leases.put(topic.name(), lease);
-        return (earlier == null ? lease.take() : earlier.giveBack().thenCompose(free -> lease.take()))
+        List<LoneLease> earlier =
+                leases.stream().filter(one -> one.isFor(topic.name())).toList();
+        leases.add(lease);
+        return lease.take()
                 .thenCompose(taken -> resume(subscriber, topic, otherwise, requireOpen))
-                .whenComplete((resumed, error) -> {
-                    if (error != null) {
-                        lease.giveBack();
-                    }
-                });
+                .whenComplete((resumed, error) -> giveBack(error == null ? earlier : List.of(lease)));
+    }
+
+    private CompletableFuture<Void> giveBack(List<LoneLease> ended) {
+        return CompletableFuture.allOf(ended.stream()
+                .map(lease -> lease.giveBack().thenRun(() -> leases.remove(lease)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise, Runnable requireOpen) {
@@ -437,8 +441,7 @@ public final class SavedPositions implements AutoCloseable {
         }
         own.close();
         piledUp.forEach(saved -> saved.completeExceptionally(closedFirst()));
-        var givenBack = CompletableFuture.allOf(
-                leases.values().stream().map(LoneLease::giveBack).toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<Void> givenBack = giveBack(leases);
         if (!givenBack.isDone() && client.mayBlock()) {
             CloseWait.atMost(givenBack, GIVE_BACK_WAIT);
         }

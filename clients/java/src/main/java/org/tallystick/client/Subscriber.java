@@ -40,6 +40,7 @@ public final class Subscriber implements AutoCloseable {
 
     // These change at once, while the engine hears of it only after the inputs of other threads.
     private final Set<TopicPartition> paused = ConcurrentHashMap.newKeySet(0);
+    private final Set<String> stoppedTopics = ConcurrentHashMap.newKeySet(0);
     private volatile boolean isPaused;
     private volatile boolean isClosed;
 
@@ -67,6 +68,7 @@ public final class Subscriber implements AutoCloseable {
         if (start instanceof Position) {
             throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
         }
+        stoppedTopics.remove(topic);
         return move(partition -> partition.topic().equals(topic), () -> engine().subscribe(topic, start));
     }
 
@@ -76,6 +78,7 @@ public final class Subscriber implements AutoCloseable {
             throw new IllegalArgumentException(
                     "The position is in " + position.topicPartition() + ", not " + partition);
         }
+        stoppedTopics.remove(partition.topic());
         return move(partition::equals, () -> engine().seek(partition, start));
     }
 
@@ -93,6 +96,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     public void unsubscribe(TopicPartition partition) {
+        stoppedTopics.remove(partition.topic());
         move(partition::equals, () -> {
             engine().unsubscribe(partition);
             return CompletableFuture.completedFuture(null);
@@ -105,6 +109,7 @@ public final class Subscriber implements AutoCloseable {
 
     /** The application gets the error in place of all that it has yet to take of the topic. */
     void stopReading(String topic, ClientException why) {
+        stoppedTopics.add(topic);
         move(partition -> partition.topic().equals(topic), () -> {
             engine().leave(topic);
             new Receiver().onError(why);
@@ -178,7 +183,8 @@ public final class Subscriber implements AutoCloseable {
      * error, while no member serves one, while the members have more of one than has arrived, and while one waits to learn whether it has diverged. Paused partitions do not count.
      */
     public CompletableFuture<Boolean> isHeldUp() {
-        return client.call(() -> engine().isHeldUpOrBehind());
+        return client.call(
+                () -> engine().isHeldUpOrBehind().thenApply(isBehind -> isBehind || !stoppedTopics.isEmpty()));
     }
 
     public void pause(TopicPartition partition) {

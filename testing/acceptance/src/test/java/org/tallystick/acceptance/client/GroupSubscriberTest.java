@@ -433,6 +433,7 @@ class GroupSubscriberTest {
                 lone.seek(partition, Start.offset(1)).join();
 
                 assertThatThrownBy(() -> lone.poll(Duration.ofSeconds(60))).hasMessageContaining(ONE_KIND);
+                assertThat(lone.isHeldUp().join()).isTrue();
                 publish("lapsed", new ArrayList<>());
                 assertThat(share.subscriber.poll(Duration.ofSeconds(60))).hasSize(1);
                 assertThat(lone.poll(Duration.ofSeconds(1))).isEmpty();
