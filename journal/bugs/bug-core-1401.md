@@ -12,5 +12,5 @@
 
 **Test.** `RestartTest#oneMemberWhoseClockIsAheadDoesNotUnfenceTheEarlierProcess` fails without the fix.
 
-**Cost.** Two processes that start in one millisecond draw the same session once in 4,096 times, and not once in 65,536. One in 16 of the previous release's sessions has those bits by chance.
+**Cost.** Two processes that start in one millisecond draw the same session once in 4,096 times, and not once in 65,536. One in 16 of the previous release's sessions has those bits by chance, so they count only from level 3.
 If a member's clock and one of the two apps' clocks are both wrong, starts within that error still have no order, as [LIB-206](bug-lib-206.md) says.

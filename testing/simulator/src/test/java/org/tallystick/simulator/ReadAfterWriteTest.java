@@ -11,11 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.LogQueries;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.app.AppProcess;
@@ -57,6 +60,29 @@ class ReadAfterWriteTest extends SevenMemberStory {
             List<Optional<Receipt>> answers) {
         reader.use(client ->
                 reader.whenDone(question.apply(client.queries()), answers::add, _ -> ask(reader, question, answers)));
+    }
+
+    @Test
+    @KnownBug("CORE-1404")
+    void aSubscriberThatLacksTheMessageIsNotCalledIdle() {
+        writeAndLoseTheHome(true);
+        loseVotes(Phase.ATTEST, exchange.machines());
+        var reader = new AppProcess(exchange.context(), app, ClientOptions.DEFAULT.withHome(NORTH_PORT));
+        var events = new ArrayList<String>();
+        var subscribers = new ArrayList<SubscriberEngine>();
+        reader.use(client -> {
+            subscribers.add(client.newSubscriber(_ -> events.add("message")));
+            var _ = subscribers.getFirst().seek(FIRST, Start.beginning());
+        });
+        exchange.runUntil(() -> !subscribers.getFirst().isHeldUp());
+
+        reader.use(_ -> reader.whenDone(
+                subscribers.getFirst().isHeldUpOrBehind(),
+                isBehind -> events.add(isBehind ? "behind" : "idle"),
+                reader::onUnexpected));
+
+        exchange.runUntil(() -> !events.isEmpty());
+        assertThat(events.getFirst()).isNotEqualTo("idle");
     }
 
     /** This is the question behind {@code Register.read} and {@code SavedPositions.load}. */

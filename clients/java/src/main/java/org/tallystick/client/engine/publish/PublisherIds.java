@@ -10,6 +10,7 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
@@ -235,7 +236,9 @@ final class PublisherIds implements Sequencer.Ids {
     }
 
     @Override
-    public boolean isOfASuccessor(long session, long timeMillis) {
-        return seniority.isBefore(session / SESSIONS_PER_MILLI, (session & DOUBT_BITS) == 0, timeMillis);
+    public boolean isOfASuccessor(long session, long timeMillis, int level) {
+        // Libraries of level 2 draw those bits at random.
+        boolean isWitnessedTwice = level >= FormatLevel.THIRD && (session & DOUBT_BITS) == 0;
+        return seniority.isBefore(session / SESSIONS_PER_MILLI, isWitnessedTwice, timeMillis);
     }
 }

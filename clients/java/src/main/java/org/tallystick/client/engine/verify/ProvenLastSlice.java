@@ -56,6 +56,11 @@ public final class ProvenLastSlice implements Inquiry {
         return last().map(Shown::timeMillis).orElse(0L);
     }
 
+    /** The format level of that proof's batch. */
+    int level() {
+        return last().map(shown -> shown.batch().header().level()).orElse(0);
+    }
+
     static long latestTimeOf(SequenceProof trimmed) {
         return trimmed.trim().checkpoint().start().head().timeMillis();
     }

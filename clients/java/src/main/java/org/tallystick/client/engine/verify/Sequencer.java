@@ -77,8 +77,8 @@ public final class Sequencer<M extends OutgoingRecord> {
         /** A slice of this process has been logged at that certified time, in any partition. */
         void onAcknowledged(long timeMillis);
 
-        /** Whether a session that was in use by that certified time belongs to a process that started after this one had published. */
-        boolean isOfASuccessor(long session, long timeMillis);
+        /** Whether a session that was in use by that certified time and format level belongs to a process that started after this one. */
+        boolean isOfASuccessor(long session, long timeMillis, int level);
     }
 
     /** Hears what became of each message, once. */
@@ -153,6 +153,8 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** The certified time by which that session was in the log. */
     private long provenSessionMillis;
+
+    private int provenSessionLevel;
 
     private boolean hasCut;
 
@@ -359,7 +361,8 @@ public final class Sequencer<M extends OutgoingRecord> {
         if (!hasCut) {
             hasCut = true;
             session = ids.firstSession();
-            hasSuccessor = provenSession > session && ids.isOfASuccessor(provenSession, provenSessionMillis);
+            hasSuccessor = provenSession > session
+                    && ids.isOfASuccessor(provenSession, provenSessionMillis, provenSessionLevel);
         }
         if (pipeline.isEmpty() && shouldRenew()) {
             publisher = ids.current(partition);
@@ -461,7 +464,8 @@ public final class Sequencer<M extends OutgoingRecord> {
                 header.session(),
                 header.nextSequence(),
                 logged.proof().batch().recovery(),
-                logged.proof().batch().header().timeMillis());
+                logged.proof().batch().header().timeMillis(),
+                logged.proof().batch().header().level());
         if (!resends.isEmpty()) {
             resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
         }
@@ -570,8 +574,8 @@ public final class Sequencer<M extends OutgoingRecord> {
     }
 
     /** Takes what a verified proof shows of this publisher ID in the partition. */
-    private void learn(long loggedSession, long loggedNextSequence, long recovery, long timeMillis) {
-        hasSuccessor |= loggedSession > session && ids.isOfASuccessor(loggedSession, timeMillis);
+    private void learn(long loggedSession, long loggedNextSequence, long recovery, long timeMillis, int level) {
+        hasSuccessor |= loggedSession > session && ids.isOfASuccessor(loggedSession, timeMillis, level);
         if (loggedNextSequence > provenNextSequence) {
             provenInRecovery = recovery;
             sessionBeforeNext = loggedSession;
@@ -580,6 +584,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         if (loggedSession > provenSession) {
             provenSession = loggedSession;
             provenSessionMillis = timeMillis;
+            provenSessionLevel = level;
         }
     }
 
@@ -653,7 +658,8 @@ public final class Sequencer<M extends OutgoingRecord> {
                 last.session(),
                 last.nextSequence(),
                 proof.trim().batch().recovery(),
-                ProvenLastSlice.latestTimeOf(proof));
+                ProvenLastSlice.latestTimeOf(proof),
+                proof.trim().batch().header().level());
         resends.removeIf(resend -> resend.header.firstSequence() < last.nextSequence() && settleTrimmed(resend, proof));
         for (InFlightSlice<M> oldest; (oldest = pipeline.peek()) != null; acknowledgeInOrder()) {
             SliceHeader own = oldest.header;
@@ -718,7 +724,7 @@ public final class Sequencer<M extends OutgoingRecord> {
                 }
                 startAgainAfterALoss();
             }
-            learn(latest.session(), latest.nextSequence(), latest.recovery(), latest.timeMillis());
+            learn(latest.session(), latest.nextSequence(), latest.recovery(), latest.timeMillis(), latest.level());
         }
     }
 

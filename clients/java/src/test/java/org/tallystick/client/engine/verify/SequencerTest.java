@@ -181,7 +181,7 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
         public void onAcknowledged(long timeMillis) {}
 
         @Override
-        public boolean isOfASuccessor(long session, long timeMillis) {
+        public boolean isOfASuccessor(long session, long timeMillis, int level) {
             return false;
         }
 
