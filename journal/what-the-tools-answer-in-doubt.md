@@ -128,9 +128,28 @@ Each step of `recover` exited 1 and gave the true reason when it was run too ear
 
 Every ID in bold on this page has a page in [bugs](bugs/README.md), which says what the answer is now. [CORE-1001](bugs/bug-core-1001.md) has commands whose own clock is wrong, and [OPS-501](bugs/bug-ops-501.md) has hung disks and `status --summary`.
 
+## A third pass
+
+A model that had worked on the client asked seven members without load, as real processes with buckets in MinIO. Two of them could lie, and one of those was the commands' home. A mute member hears its peers, and they do not hear it. Each cell was tried once.
+
+| Condition | `status` and its summary | An honest node's `/ready` | Its `doctor` | `audit --topic` |
+|---|---|---|---|---|
+| Two liars withhold news. | 0, all well | 200 | 0 | 1, names both |
+| They forge answers, feign trouble and slander. | 0, after a test message. It prints their absurd figures, and shows everyone as `accused`, saying that so few could be lying. | 200 | 0, warns of their clocks | 1, names one of them |
+| They withhold votes and feign health. | 0, all well. No vote was due. | 200 | – | – |
+| The same, and a third member is dead. | 1, its test message is not acknowledged | 200, asked before any publish | 0, names the dead one | 1, names the dead one |
+| Two are mute. | 0, names both as cut off | 503, none to spare | 0, and 1 for a mute one | 1, names both |
+| Three are mute. | 1, HALTED. It shows the other four as cut off. | 503, no quorum | 1 | 0, right |
+| All stores hang for 30 s. | 0, no word of the stores | 200. `cold_failures_total` and `cold_overdue_seconds` rise, and no damage is counted. | 1 after 32 s, names the bucket | 0, right |
+
+In each condition but the third, `export`, `receipt`, `lag`, `topic describe`, `topic list` and `subscribe --idle` were asked too, and were right. In the two halts, `publish` said that its outcome was unknown.
+
+A group was then added by the guide, before any of its nodes ran. `status`, `audit` and `doctor` exited 1 and named what did not answer. `roster status` showed the same and exited 0, and `lag` was right.
+`group add` exited 0 and said that the group takes new topics, and `topic create --groups 1` succeeded, both without a warning. Once the nodes ran, as `status` had advised, all of them succeeded.
+
 ## What was not tried
 
-- Seven members, liars, real buckets, a store that hangs, one-way cuts, and an added group.
+- The gateway's answers in the conditions of the third pass, and reads that are known to need a store that hangs.
 - Prometheus itself, and the console's page in a browser.
 - The metrics of evidence, rejected messages and open files. Nothing was done to raise them.
 - Most printed advice. That which was followed worked: `proposal approve`, `roster update`, `roster status`, `recover record` and `verify`.

@@ -8,6 +8,6 @@
 
 **Fix.** A reader whose last renewal met another's write leaves the entry to lapse. Any failed renewal leads to a roll call. An earlier lease ends only once the next `resume` has succeeded.
 
-**Test.** `FencedReaderTest#aLoneReaderWhoseLeaseAnotherGaveBackNoticesKafkasConsumers` shows the roll call. The other two parts have no test.
+**Test.** `FencedReaderTest#aLoneReaderWhoseLeaseAnotherGaveBackNoticesKafkasConsumers` shows the roll call. The other two parts have no test, but the tester's script passes.
 
 **What is left.** A lone reader that starts and closes between two of another's beats frees the name until the next. That belongs to [KC-3](bug-kc-3.md).
