@@ -18,4 +18,6 @@ A second model refuted that. The 851 is only a lower bound on the capacity, and 
 We first took the second run for this bug, and suspected repeated votes. But in 30 s a node received about 520 votes of each phase, which is six for each message that was logged.
 Those and their envelopes took 19 s of its time, and heartbeats and probes took 10 s. So that load was the nodes' whole capacity, and no work was done twice.
 
+The story `blackout` did not show it either, with 1.5 and 1.8 cores for a load that takes 1.2. The last partition resumed 17 and 14 s after the restart, and the nodes then worked the backlog off faster than it had come.
+
 **No test shows it,** and no fix has been tried.

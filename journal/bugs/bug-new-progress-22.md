@@ -7,7 +7,8 @@ Two honest followers had no room for that batch, and with two liars it got no qu
 
 **Cause.** `RequestTimers.isStuck` excuses a slice that has been proposed, but looks only at the batches that the follower backs. It also excuses one in a partition that is not moving, but the inherited batch had just been certified.
 
-**A fix that was not tried** is to count a slice as proposed if an open slot of the present leader holds it and only the follower's own limit keeps it back. A lying leader can fill that limit itself, so it would then be left to the partition's timer.
+**A fix for this way** is to count a slice as proposed if an open slot of the present leader holds it and only the follower's own limit keeps it back. A lying leader can fill that limit itself, so it would then be left to the partition's timer.
+One version of it made the seed pass on its own commit, and a narrower one makes this way's test pass. It is not in, because it came too late to be run through the stories and a sweep.
 
 **A second way.** Seed 24003010 has four members and allows 1,211 bytes. One honest follower already held 1,504 for the leader, and the liar did not vote. The stuck batch filled the leader's whole window,
 so slices waited in eight or more of its partitions, and the other follower accused it. The fix above would not help there.
@@ -15,6 +16,12 @@ so slices waited in eight or more of its partitions, and the other follower accu
 **A third.** Seed 23002711 allows 2,207 bytes. The leader's checkpoint was not certified, probably for its date, since the clocks were apart. No honest follower prepared the batch behind it.
 The leader proposed nothing more, presumably because that batch filled its window, and was accused in the same way.
 
-**A fourth,** perhaps. In mixed seed 56000093 on 44449001f, a node entered a view early on a liar's word, and accused its honest leader half a second after that had started. Its cause was not traced.
+**A fourth.** In mixed seed 56000093 on 44449001f, a follower had started a view before its honest leader entered it. The leader, which had restarted earlier, lacked a quorum's statements for that view, and nobody repeated them.
+So it could not start. It did not own up to the waiting slice either, since that was inherited, while the follower counted it as new.
 
-**Test.** `HeldUpLeaderTest.norIsItAccusedIfSlicesWaitInManyOfItsPartitions` shows the second way, and is marked as expected to fail. It replaced a replay of the first seed, which came to mean something else and passed without a fix. The first way has no test.
+**Two attempts that failed.** A leader owned up to inherited slices while its view had not started. That made the fourth seed pass on its own commit, but not the test that was written for it, whose cause may differ.
+And slices that a leader owns up to were never counted, in however many partitions. The second way's test then had its accusation after 763 ms in place of 523.
+That later one is over the stuck batch itself, whose proposal the test keeps from every follower. So no such fix can pass that test unless it gets its batch stuck by withheld votes instead.
+
+**Tests.** `HeldUpLeaderTest` has three that are marked as expected to fail. `norOverASliceThatItHasProposedToFollowersWithoutRoom` shows the first way, and `norIsItAccusedIfSlicesWaitInManyOfItsPartitions` the second.
+`norIsALeaderAccusedThatCannotStartAViewWhichItEnteredLate` is modelled on the fourth. A replay of the first seed came to mean something else, and was at first replaced by the second way's test alone, which was less strict.

@@ -11,4 +11,4 @@
 - A report could claim only what lies before its first hole. The plan would then show a `LOSS`, but would give up every intact message behind the hole.
 - The plan could state a trim point behind the hole, which would lose only what is gone. But nodes and readers take a trim point only from a certified checkpoint, with the sequence table there. So it needs a new kind of proof in both.
 
-**Test.** `BackupWithColdHistoryTest#aTopicGoesOnAfterARecoveryThoughEveryStoreHasLostItsOlderMessages`, marked as expected to fail.
+**Test.** `BackupWithColdHistoryTest#aTopicGoesOnAfterARecoveryThoughEveryStoreHasLostItsOlderMessages`, marked as expected to fail. It has seven members, and fails where a running node cannot read a batch that the plan kept. With the stores in place it passes.

@@ -12,6 +12,8 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 
@@ -95,6 +97,55 @@ class HeldUpLeaderTest {
         group.runUntil(() -> leader.height(HANDED_OVER) > 0);
 
         assertThat(accused).isZero();
+    }
+
+    /** The network is slow. The second slice is proposed as soon as it arrives, just as the first is certified. It finds no room at three followers. */
+    @Test
+    @KnownBug("NEW-PROGRESS-22")
+    void norOverASliceThatItHasProposedToFollowersWithoutRoom() {
+        group.createPartitions(3 * MEMBERS);
+        watchAccusations();
+        List<Integer> busy =
+                IntStream.rangeClosed(MEMBERS + 1, 2 * MEMBERS).boxed().toList();
+        for (int sequence = 0; sequence < 10; sequence++) {
+            group.submit(HOME, 0, sequence, busy, new byte[1]);
+            runSlowly(6);
+        }
+        MemoryGroup.Host home = group.hosts.get(HOME);
+        List<Submission> second = group.firstSlices(HOME, STUCK, IntStream.of(0), new byte[1]);
+        home.sends = home.sends.and(message -> !(message instanceof Relay));
+        home.submit(second);
+        runSlowly(1);
+        leader.submit(group.firstSlices(LEADER, STUCK, IntStream.of(0), new byte[1]));
+        runSlowly(3);
+        List.of(0, LIAR, HOME).forEach(member -> leader.deliver(member, leftOverIn(STUCK + 2 * MEMBERS)));
+
+        home.deliver(LEADER, new Relay(second));
+        runSlowly(10);
+
+        assertThat(leader.height(STUCK)).isOne();
+        assertThat(accused).isZero();
+    }
+
+    private void runSlowly(int trips) {
+        for (int trip = 0; trip < trips; trip++) {
+            group.hosts.forEach(host -> host.holdsBackUntil = group.now + 80 * MILLISECOND);
+            group.runFor(80 * MILLISECOND);
+        }
+    }
+
+    /** It stands for a batch that the leader has given up, and that still takes up a follower's room. */
+    private Proposal leftOverIn(int partition) {
+        Submission large = group.firstSlices(LEADER, partition, IntStream.of(0), new byte[4 * Limits.KIB])
+                .getFirst();
+        Batch batch = Batch.after(
+                ChainHead.genesis(group.roster.exchange(), partition),
+                0,
+                0,
+                group.wallMillis(),
+                2,
+                List.of(large.slice()));
+        return new Proposal(List.of(new Proposal.Entry(0, batch, List.of(large.authenticator()))));
     }
 
     private void watchAccusations() {
