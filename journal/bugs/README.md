@@ -141,6 +141,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1114](bug-conn-1114.md) | CONN-1114: a member of kafka-python gets records beside a shared group of its name |
 | [bug-conn-1115](bug-conn-1115.md) | CONN-1115: after a recovery that loses nothing, running Python consumers skip records |
 | [bug-lib-1501](bug-lib-1501.md) | LIB-1501: after a recovery that lost nothing, a commit past unread records was undone |
+| [bug-lib-1505](bug-lib-1505.md) | LIB-1505: a new group's lag counted records that had expired before it began |
 | [bug-conn-1401](bug-conn-1401.md) | CONN-1401: a group that MirrorMaker passes over skipped records when it moved |
 | [bug-conn-1116](bug-conn-1116.md) | CONN-1116: after kcat has read a topic, a new group with `latest` gets its whole history |
 | [bug-gw-902](bug-gw-902.md) | GW-902: a new group that assigns itself partitions reads old records of an added one |

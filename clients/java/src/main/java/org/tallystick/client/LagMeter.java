@@ -84,8 +84,8 @@ public final class LagMeter {
                     CompletableFuture<Boolean> isDiverged = offset > end || recovery == CommitFacts.UNKNOWN_RECOVERY
                             ? CompletableFuture.completedFuture(offset > end && !awaitsItsStart)
                             : client.keptUpTo(partition, offset, recovery).thenApply(kept -> kept < offset);
-                    return isDiverged.thenApply(
-                            is -> new GroupLag(app, group, named, offset, OptionalLong.of(end), is));
+                    long next = bookmark == null ? Math.max(offset, span.start().nextOffset()) : offset;
+                    return isDiverged.thenApply(is -> new GroupLag(app, group, named, next, OptionalLong.of(end), is));
                 })
                 .exceptionally(error -> unknown);
     }

@@ -560,6 +560,27 @@ class ResumedOffsetsTest {
     }
 
     @Test
+    void butNotTheRecordsThatHadExpiredThere() throws IOException {
+        client.createTopic(ORDERS.topic(), 1, new Retention(1000, Retention.UNLIMITED))
+                .join();
+        publish(3);
+        GatewayRig.until(
+                "all had expired", () -> client.span(ORDERS).join().start().nextOffset() == 3);
+        Map<TableNote, Integer> notes = Map.of(
+                TableNote.ofTopicRead(GROUP, ORDERS.topic()).orElseThrow(), 1,
+                TableNote.ofRunFromARecord(GROUP, ORDERS.topic()), 1,
+                TableNote.ofStartsAtARecord(GROUP, ORDERS.topic()), 1);
+        try (var table = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(GROUP))) {
+            table.takeOver(last -> last.table().withNotes(notes, 1, true)).join();
+        }
+
+        // Members trim one after the other.
+        GatewayRig.until(
+                "the group had no lag",
+                () -> client.lags(Duration.ofHours(1)).getFirst().messages().orElse(-1) == 0);
+    }
+
+    @Test
     void onceItHasStoppedOnlyAGroupWithACommitElsewhereKeepsThatLag() throws IOException {
         client.createTopic(ORDERS.topic(), 1).join();
         client.createTopic("refunds", 1).join();
