@@ -581,6 +581,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1403](bug-conn-1403.md) | CONN-1403: a gateway with a wrong date refused every record, or took timestamps that readers did not get |
 | [bug-conn-1404](bug-conn-1404.md) | CONN-1404: a standby whose clock was behind called a logged kafkajs retry out of order |
 | [bug-conn-1405](bug-conn-1405.md) | CONN-1405: after a recovery, Python's idempotent producers failed every record without a key |
+| [bug-gw-1501](bug-gw-1501.md) | GW-1501: after a long outage, a Java producer without idempotence failed its sends for 20 s more |
+| [bug-gw-1502](bug-gw-1502.md) | GW-1502: a shared encrypted topic whose creator died stays without a key (open) |
+| [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |
 | [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic |
 | [bug-gw-1204](bug-gw-1204.md) | GW-1204: an encrypted topic that was named like Connect's did not count as secret |
 | [bug-ops-501](bug-ops-501.md) | OPS-501: `tally status` said that a node with a hung disk votes |

@@ -16,6 +16,8 @@ import org.tallystick.gateway.wire.GatewayApp;
  */
 public final class CheckedClock {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedClock.class);
+    private static final long SHORTEST_RECHECK_MILLIS = 2000;
+    private static final long LONGEST_RECHECK_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
     /** It was certified at some moment between the two others. */
     private record Write(long certifiedMillis, long beganAtNanos, long endedAtNanos) {}
@@ -24,6 +26,7 @@ public final class CheckedClock {
     private final LongSupplier clockNanos;
     private volatile @Nullable Write last;
     private volatile boolean wasAhead;
+    private volatile long aheadSinceNanos;
 
     CheckedClock(LongSupplier machineMillis, LongSupplier clockNanos) {
         this.machineMillis = machineMillis;
@@ -36,11 +39,22 @@ public final class CheckedClock {
         long ownMillis = machineMillis.getAsLong();
         boolean isAhead = isAhead(ownMillis, write);
         if (isAhead && !wasAhead) {
+            aheadSinceNanos = write.endedAtNanos;
             LOG.warn(
                     "This machine's clock is {} s ahead of the members'. Correct it.",
                     Duration.ofMillis(ownMillis - certifiedMillis).toSeconds());
         }
         wasAhead = isAhead;
+    }
+
+    /** P8: it may be the members' clocks that were wrong, and only a write shows that they have been corrected. Each takes room, so they get rarer. */
+    boolean needsAWrite() {
+        Write write = last;
+        return write != null
+                && wasAhead
+                && millisSince(write.endedAtNanos)
+                        > Math.clamp(
+                                millisSince(aheadSinceNanos) / 10, SHORTEST_RECHECK_MILLIS, LONGEST_RECHECK_MILLIS);
     }
 
     /** Before the first write it is the machine's. */

@@ -579,7 +579,9 @@ public final class ServingClaim {
     }
 
     private CompletableFuture<Void> writeOrLook(Version held) {
-        if (handover.hasUnwritten() || System.currentTimeMillis() - writtenAtMillis > RENEWAL.toMillis()) {
+        if (handover.hasUnwritten()
+                || clock.needsAWrite()
+                || System.currentTimeMillis() - writtenAtMillis > RENEWAL.toMillis()) {
             return write(held);
         }
         long startNanos = System.nanoTime();

@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.TopicPolicy;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -50,6 +51,7 @@ final class FirstKeys {
     private boolean mayComplete(Topic topic, String user) {
         AppSet readers = topic.access().readers();
         boolean isAsOnFirstUse = app.policy().partitionsOnFirstUse() > 0
+                && !TopicPolicy.isForConnectors(topic.name())
                 && readers.equals(app.policy().readersFor(user));
         return topic.owner().equals(app.member())
                 && app.hasItsMembersSecret()

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.Governance;
 import org.tallystick.client.model.Message;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -35,6 +37,26 @@ class TopicWithoutAKeyTest {
                 assertThat(leak).failsWithin(Duration.ofSeconds(5));
             } finally {
                 sharer.close(Duration.ZERO);
+            }
+        }
+    }
+
+    @KnownBug("GW-1502")
+    @Test
+    void soItDoesIfTheOtherReaderIsTheOperatorsDefault(@TempDir Path folder) {
+        try (var rig = GatewayRig.withNodesInThisJvm(folder)) {
+            List.of(0, 1).forEach(rig::announceKey);
+            String own = rig.exchange.roster().memberName(0);
+            String other = rig.exchange.roster().memberName(1);
+            String topic = createWithoutAKey(rig, own + ".shared", AppSet.of(own, other));
+            int port = GatewayRig.freePort();
+            try (var _ = rig.startGateway(port, rig.newProfile(0, "sharer"), "--readers", own + "," + other)
+                            .awaitOutput("ready:");
+                    var producer = rig.producer(
+                            "bootstrap.servers=127.0.0.1:" + port,
+                            "request.timeout.ms=10000",
+                            "delivery.timeout.ms=15000")) {
+                assertThat(producer.send(new ProducerRecord<>(topic, "pay"))).succeedsWithin(GatewayRig.PATIENCE);
             }
         }
     }
