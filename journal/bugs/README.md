@@ -584,6 +584,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1501](bug-gw-1501.md) | GW-1501: after a long outage, a Java producer without idempotence failed its sends for 20 s more |
 | [bug-gw-1502](bug-gw-1502.md) | GW-1502: a shared encrypted topic whose creator died stays without a key (open) |
 | [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |
+| [bug-gw-1504](bug-gw-1504.md) | GW-1504: a kafkajs producer stayed with a gateway that sent it away |
 | [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic |
 | [bug-gw-1204](bug-gw-1204.md) | GW-1204: an encrypted topic that was named like Connect's did not count as secret |
 | [bug-ops-501](bug-ops-501.md) | OPS-501: `tally status` said that a node with a hung disk votes |

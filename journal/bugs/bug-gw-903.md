@@ -21,4 +21,4 @@ One case of `TopicsAsToldTest` demanded the end of the connection after the firs
 
 **Runs.** With the fix, that case passed in all of 11 runs. In one of them kafkajs's log shows the sequence that used to stop it, and it went on.
 All clients had gone on after 50 to 61 s, except in one run of the full checks, where it took 268 s. That ended about five minutes after the clients' start, when they renew their metadata anyway.
-Which client waited, and why, is not known. Twelve further runs on 4b8dffdf1 took 49 to 58 s. The test now prints each client's time, and the log of one that takes over two minutes.
+It came again in one of 29 further runs, once the test printed each client's time. It was kafkajs's producer, which the holder had sent away 27 times in a row. That is [GW-1504](bug-gw-1504.md).

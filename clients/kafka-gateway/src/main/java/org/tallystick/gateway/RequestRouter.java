@@ -86,6 +86,7 @@ final class RequestRouter implements RequestHandler {
     private final ProduceHandler.Connection producing;
     private final GroupWaits waits;
     private boolean hasAnswered;
+    private boolean endsAtItsNextQuestion;
     private boolean hasJoined;
 
     /** The client has been told that this is not its coordinator, and has not since asked here who is. */
@@ -135,7 +136,12 @@ final class RequestRouter implements RequestHandler {
         var client = new ClientName(clientHost, clientId);
         FirstReads firstReads = shared.coordinator.firstReads();
         return switch (request) {
-            case ProduceRequest _ when standsBy || shared.claim.isCutOff() -> sendAway();
+            case ProduceRequest produce
+            when standsBy || shared.claim.isCutOff() ->
+                software == ClientSoftware.UNNAMED && ProduceHandler.isFromKafkajs(produce, clientId)
+                        ? sendAwayOnceItHasAsked()
+                        : sendAway();
+            case ProduceRequest _ when endsAtItsNextQuestion -> sendAway();
             case FetchRequest _, ListOffsetsRequest _, OffsetsForLeaderEpochRequest _
             when shared.claim.isCutOff() -> sendAway();
             case InitProducerIdRequest producer
@@ -206,6 +212,9 @@ final class RequestRouter implements RequestHandler {
     }
 
     private CompletableFuture<MetadataResponseData> describeTopics(MetadataRequest request, ClientSoftware software) {
+        if (endsAtItsNextQuestion) {
+            inflow.hangUp();
+        }
         GatewayApp app = shared.app;
         return app.topics()
                 .confirm()
@@ -320,6 +329,16 @@ final class RequestRouter implements RequestHandler {
     private CompletableFuture<ApiMessage> sendAway() {
         inflow.pauseUntil(new CompletableFuture<>());
         inflow.hangUp();
+        return notTheLeader();
+    }
+
+    /** P8: kafkajs asks for the leader on this very connection. If that ends first, it connects here again and begins with its batch. */
+    private CompletableFuture<ApiMessage> sendAwayOnceItHasAsked() {
+        endsAtItsNextQuestion = true;
+        return notTheLeader();
+    }
+
+    private static CompletableFuture<ApiMessage> notTheLeader() {
         return CompletableFuture.failedFuture(
                 Errors.NOT_LEADER_OR_FOLLOWER.exception("Another gateway serves the app."));
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -20,6 +21,8 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.Register;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -136,6 +139,22 @@ class TopicsAsToldTest extends GatewayStory {
         pass(Duration.ofSeconds(1));
 
         assertThat(link.isClosed()).isTrue();
+    }
+
+    @Test
+    void kafkajsCanAskForTheLeaderOnTheConnectionOnWhichAStandbyHasRefusedItsBatch() {
+        SimulatedGateway holder = startGateway(0);
+        createTopic(holder, 1, Duration.ofDays(1));
+        var link = new KafkaLink(startGateway(1), ClientSoftware.UNNAMED);
+        var records = MemoryRecords.withRecords(Compression.NONE, 0, new SimpleRecord(1, new byte[1]));
+        var _ = await(link.ask(SimulatedProducer.requestFor(TOPIC, 0, records), 7, 60 * World.SECOND));
+
+        assertThat(brokersIn(link.ask(new MetadataRequestData(), 6, 60 * World.SECOND)))
+                .containsExactly(holder.toString());
+
+        pass(Duration.ofSeconds(1));
+        assertThat(link.isClosed()).isTrue();
+        assertThat(log()).isEmpty();
     }
 
     private static CompletableFuture<ApiMessage> askForAllTopics(SimulatedGateway gateway) {

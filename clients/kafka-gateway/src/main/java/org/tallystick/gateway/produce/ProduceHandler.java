@@ -111,6 +111,10 @@ public final class ProduceHandler {
         return new Connection(memory, itsThread, inflow, waits);
     }
 
+    public static boolean isFromKafkajs(ProduceRequest request, String clientId) {
+        return UnnamedLibrary.of(request, clientId) == UnnamedLibrary.KAFKAJS;
+    }
+
     public static ApiException noTransactions() {
         // The one error at which every client gives up at once.
         return new TransactionalIdAuthorizationException(
