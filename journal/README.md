@@ -292,4 +292,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-the-promises-with-seven](testing-the-promises-with-seven.md) | The core at 4b8dffdf1, with a verdict for each promise, and five finds. |
 | [testing-moves-and-wrong-clocks](testing-moves-and-wrong-clocks.md) | The clients and connectors at 4b8dffdf1, with five finds. |
 | [testing-rescues-and-advice](testing-rescues-and-advice.md) | Upgrades, second recoveries and printed advice at 4b8dffdf1, with eight finds. |
+| [testing-leases-and-paced-registers](testing-leases-and-paced-registers.md) | The fixes of the client and of positions at da9a5e34b, with five finds. |
+| [testing-listed-gateways-and-timestamps](testing-listed-gateways-and-timestamps.md) | The fixes of the gateway at da9a5e34b, with four finds. |
+| [testing-batches-before-the-rot](testing-batches-before-the-rot.md) | The fixes of recoveries at 096aa5fc6, and second checks of changed tests. |
 | [second-checks-of-changed-tests](second-checks-of-changed-tests.md) | Changed tests, arguments that no fix is possible, and the changelog, as read at 3d3a36b6f. |

@@ -40,6 +40,11 @@ LIB-202 showed its open bug. CORE-205 showed its bug too, and then passed with i
 | `starve` with seven members, seed 56101 | 13e7a511f | It held. |
 | `combined` with seven members, seed 56102 | 13e7a511f | There is no verdict, because we had allowed it only ten minutes. |
 | `pause.yaml` at a tenth of its rate, with all its clients, on 8 crowded cores | 44449001f | It had no violation, but only 32,595 of 3.6 million messages were acknowledged. We stopped `liars.yaml` there before its end. |
+| `peak.yaml`, `pause.yaml` and `liars.yaml` at a tenth of their rates, with all their clients, on 32 cores | 4b8dffdf1 | All 1,829,822, 3,582,062 and 5,584,902 messages were acknowledged and delivered, with read-back and no violation. |
+| `combined`, `rolling` and `backlog` with seven members, seeds 140101 to 140103 | 4b8dffdf1 | The first held. The others failed with [CORE-1403](bugs/bug-core-1403.md) and [CORE-1405](bugs/bug-core-1405.md). |
+| `rolling`, seed 140102 | 096aa5fc6 | It failed with [OPS-1503](bugs/bug-ops-1503.md). |
+| 3,200 mixed seeds from 58000001 | 60a959a25 | 3,197 passed. Two others are [CLIENT-611](bugs/bug-client-611.md), and one is [CLIENT-1401](bugs/bug-client-1401.md). |
+| 57 more of the bugs' scripts, without their controls | 34 on 4b8dffdf1, 23 on 60a959a25 | 55 found the product right, and CHK-5 showed its open bug. REV-6 gave no verdict, because the lone reader that moves its position is now refused. |
 
 A model that had not made them read the changes since e5fc271fd to `RollbackMarkTest`, `RollingUpgradeTest`, `LocalIdentityTest`, `NewcomersNamespaceTest` and `UpgradeFromLevelOneTest`.
 They follow the new level and the stricter rules, and none was eased. All ten cases of `LevelOneFoldersTest` have namesakes in `OldFoldersTest`.

@@ -18,6 +18,19 @@ In every run all 1,829,822 messages were acknowledged and delivered, and the che
 The runs show no cost in CPU beyond their noise. A member allocated 8,390 to 8,708 bytes for a message, against 7,854 to 8,238 before.
 The machine was overloaded in all six, and the generator was a bottleneck, so the delays say nothing about either commit.
 
+The same command ran later with b682edf9e, which has all but the last few fixes, on another machine of 32 cores.
+
+| Run | Commit | Messages for a broker's CPU second | Clients' CPU for a message | p99 of delivery |
+|---|---|---|---|---|
+| 1 | e5fc271fd | 1,981 | 724 us | 8.8 s |
+| 2 | b682edf9e | 2,120 | 724 us | 19.5 s |
+| 3 | e5fc271fd | 2,259 | 798 us | 9.6 s |
+| 4 | b682edf9e | 2,259 | 813 us | 7.3 s |
+| 5 | e5fc271fd | 2,254 | 820 us | 7.5 s |
+| 6 | b682edf9e | 2,288 | 824 us | 7.5 s |
+
+Again all messages were acknowledged and delivered, with no violation and no cost in CPU beyond the noise. A member allocated 8,400 to 8,625 bytes for a message, against 7,885 to 8,494.
+
 ## Seeds
 
 On b3ef4ba81, 12 of the 400 mixed seeds from 52001000 failed.

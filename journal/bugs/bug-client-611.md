@@ -10,6 +10,9 @@
 
 **What is left.** A process that meets its predecessor's session only after the clocks have caught up sees just what an older process sees of a true successor. Only a look at the log at its start would tell them apart, and it does not know its partitions then. It takes a step, on most members, that is longer than the time between the two starts. The publisher stops aloud, and nothing is lost or doubled.
 
+Two of 3,200 mixed seeds on 60a959a25 showed such a stop, and both fail on 4b8dffdf1 too. In 58000379 the members' clocks had jumped, and a dead predecessor's start was dated 1.4 s after the live one's.
+In 58000165 no clock stepped, but the clocks were apart. The predecessor's start was dated 1.4 s after the latest date that the live one's quorum allowed for its own.
+
 **An attempt that failed.** A process that had never been acknowledged yielded to nobody. The marked test passed, and [LIB-206](bug-lib-206.md) and [CORE-1401](bug-core-1401.md) came back: a replaced process was logged after its successor, which is worse than a stop.
 
 **Tests.** `RestartTest#aPredecessorThatWasOvertakenAfterAllClocksSteppedBackNeverBecomesASuccessor` fails without the fix. The next test there is marked for what is left.

@@ -20,7 +20,7 @@ Also, a report used to pass over a store's whole last segment beyond a gap if on
 
 **The batches before the rot.** Rot mostly hits a message and spares the headers, which still lead from the last intact batch to the block's certificate. The damaged node's `supply` states that proof,
 the others answer in their own supplies with an `ATTEST`, and its next `supply` hands the batches out under the new certificate. That is the round which the guide already asked for, so the planner, the plan and the running nodes know nothing of it.
-`Reattestation` votes only if the view is provably the batch's own. A supply has two more kinds of part for that, and the limit of `CoreWallTest` rose by 133 lines.
+`Reattestation` votes only if the view is provably the batch's own. A supply has two more kinds of part for that, and the limit of `CoreWallTest` rose by 133 lines for it. With other fixes it went from 14,965 to 15,229.
 
 Two other ways were weighed. A base without a certificate, which the first new leader would propose again, has no lock to show in a `NewView`, so it would have changed the view change itself.
 A certificate in the last view before the recovery would have needed no proof of the view. But it would outrank every true one, so if the plan were dropped and the rotten batch then found, the next plan would lose it.
