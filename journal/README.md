@@ -296,3 +296,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-listed-gateways-and-timestamps](testing-listed-gateways-and-timestamps.md) | The fixes of the gateway at da9a5e34b, with four finds. |
 | [testing-batches-before-the-rot](testing-batches-before-the-rot.md) | The fixes of recoveries at 096aa5fc6, and second checks of changed tests. |
 | [second-checks-of-changed-tests](second-checks-of-changed-tests.md) | Changed tests, arguments that no fix is possible, and the changelog, as read at 3d3a36b6f. |
+| [the-store-scripts-on-the-fixed-code](the-store-scripts-on-the-fixed-code.md) | The first cases of the thirteen STORE bugs, run again at 4b8dffdf1. |
