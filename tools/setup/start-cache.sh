@@ -46,8 +46,9 @@ claim_cache() {
     done
 }
 
+# Java is run through the command given, if any.
 fill_cache() {
-    nice "$JAVA_HOME/bin/java" -Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$classpath" \
+    "$@" "$JAVA_HOME/bin/java" -Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$classpath" \
         org.tallystick.cli.cache.StartCache "$cache" "$(is_machine_large && echo true)" </dev/null >>"$cache/log" 2>&1
 }
 

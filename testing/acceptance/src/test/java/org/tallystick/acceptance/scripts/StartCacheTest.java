@@ -48,6 +48,20 @@ class StartCacheTest {
         saysOnly(version.replace("Tallystick ", "Tallystock "), machine.run(VERSION));
     }
 
+    @Test
+    void whoeverAsksForItDoesNotWaitBehindAllElseOnTheMachine(@TempDir Path folder) throws IOException {
+        var machine = ScratchCheckout.with(folder, "tools/setup/start-cache.sh", "tools/setup/toolchain.sh");
+        machine.writeScript("jdk/bin/java", "nice");
+
+        machine.run("""
+                        . tools/setup/toolchain.sh && . tools/setup/start-cache.sh
+                        JAVA_HOME=jdk classpath=none cache=caches/one cache_command cache
+                        """).succeeded();
+
+        assertThat(folder.resolve("caches/one/log"))
+                .hasContent(machine.run("nice").out());
+    }
+
     private static boolean isUsed(ScratchCheckout machine) {
         return machine.run("TALLY_JAVA_OPTS=-Xlog:class+load " + VERSION)
                 .succeeded()
