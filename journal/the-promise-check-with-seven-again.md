@@ -43,6 +43,7 @@ LIB-202 showed its open bug. CORE-205 showed its bug too, and then passed with i
 | `peak.yaml`, `pause.yaml` and `liars.yaml` at a tenth of their rates, with all their clients, on 32 cores | 4b8dffdf1 | All 1,829,822, 3,582,062 and 5,584,902 messages were acknowledged and delivered, with read-back and no violation. |
 | `combined`, `rolling` and `backlog` with seven members, seeds 140101 to 140103 | 4b8dffdf1 | The first held. The others failed with [CORE-1403](bugs/bug-core-1403.md) and [CORE-1405](bugs/bug-core-1405.md). |
 | `rolling`, seed 140102 | 096aa5fc6 | It failed with [OPS-1503](bugs/bug-ops-1503.md). |
+| `rolling` with seven members, seed 140102, voting for the right level | 24b0ea64c | It held. A model that had not changed that scenario found it as strict as before. |
 | 3,200 mixed seeds from 58000001 | 60a959a25 | 3,197 passed. Two others are [CLIENT-611](bugs/bug-client-611.md), and one is [CLIENT-1401](bugs/bug-client-1401.md). |
 | 57 more of the bugs' scripts, without their controls | 34 on 4b8dffdf1, 23 on 60a959a25 | 55 found the product right, and CHK-5 showed its open bug. REV-6 gave no verdict, because the lone reader that moves its position is now refused. |
 

@@ -1,5 +1,7 @@
 # CI-203: a test's bare client waited for ever at a node that had stepped down
 
+**Found by** the full checks.
+
 **How it showed.** In one full check on a crowded machine, `LocalExchangeTest#aNearlyFullDiskRefusesPublishesAndRecoversWhenThereIsRoom` got no answer to its first publish, before any fault. The node had said that it was current, catching up, and current again.
 
 **Cause.** The test was wrong. A node that is catching up says nothing about the log (P7), so it does not acknowledge what is certified meanwhile. The library sends its slices again on that news. `TestApp` did so only after a refusal.
