@@ -779,7 +779,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-core-1402](bug-core-1402.md) | CORE-1402: `isHeldUp` was false for a subscriber that began in an outage |
 | [bug-lib-1502](bug-lib-1502.md) | LIB-1502: `isHeldUp` was false after another kind of reader had stopped a lone one |
 | [bug-lib-1503](bug-lib-1503.md) | LIB-1503: a replaced lone reader freed the name, and another kind started beside its successor |
-| [bug-core-1404](bug-core-1404.md) | CORE-1404: just after an acknowledgement, `isHeldUp` can say that a subscriber is idle (open) |
+| [bug-core-1404](bug-core-1404.md) | CORE-1404: just after an acknowledgement, `isHeldUp` could say that a subscriber is idle |
 | [bug-lib-1504](bug-lib-1504.md) | LIB-1504: a gateway's restart lets waiting consumers in beside a native reader (open) |
 | [bug-lib-1506](bug-lib-1506.md) | LIB-1506: a lone reader that resumed again let a waiting member in |
 | [bug-client-1401](bug-client-1401.md) | CLIENT-1401: an app that is revoked around a recovery never learns it (open) |

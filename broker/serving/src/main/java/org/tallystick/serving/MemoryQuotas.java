@@ -13,6 +13,8 @@ import org.tallystick.ledger.roster.Seat;
  */
 final class MemoryQuotas {
     static final int SUBSCRIPTION_BYTES = 128;
+    /** For each partition in a question that waits for the replica. */
+    static final int ASKED_PARTITION_BYTES = 32;
     /** With the longest name. */
     static final int PUBLISHER_ID_BYTES = Limits.KIB;
 

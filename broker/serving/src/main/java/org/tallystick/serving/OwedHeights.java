@@ -2,9 +2,12 @@ package org.tallystick.serving;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 
 /**
@@ -22,6 +25,9 @@ final class OwedHeights {
     private final Shard shard;
     /** By partition. The callers bound their number. */
     private Map<Integer, List<LongConsumer>> waiting = new TreeMap<>();
+
+    /** Their partitions are among the keys of {@link #waiting}. */
+    private final List<Consumer<IntToLongFunction>> waitingForMany = new ArrayList<>();
 
     /** By partition, oldest first. In an outage every question waits here, so a wait costs nothing until it ends. */
     private final Map<Integer, ArrayDeque<Wait>> uncertified = new TreeMap<>();
@@ -43,27 +49,44 @@ final class OwedHeights {
         askReplica();
     }
 
+    /** Like {@link #ask} for many partitions, but it waits for no certificate. One that is not hosted here is owed nothing. */
+    void askWithoutWaiting(List<Integer> partitions, Consumer<IntToLongFunction> onHeights) {
+        for (int partition : partitions) {
+            if (shard.heights.isHosted(partition)) {
+                waiting.computeIfAbsent(partition, _ -> new ArrayList<>(0));
+            }
+        }
+        waitingForMany.add(onHeights);
+        askReplica();
+    }
+
     private void askReplica() {
-        if (isAsking || waiting.isEmpty()) {
+        if (isAsking || (waiting.isEmpty() && waitingForMany.isEmpty())) {
             return;
         }
         isAsking = true;
         Map<Integer, List<LongConsumer>> asked = waiting;
         waiting = new TreeMap<>();
+        List<Consumer<IntToLongFunction>> askedForMany = List.copyOf(waitingForMany);
+        waitingForMany.clear();
+        int[] partitions = asked.keySet().stream().mapToInt(Integer::intValue).toArray();
         shard.host.withHeightsOwed(heightOwed -> {
-            long[] heights =
-                    asked.keySet().stream().mapToLong(heightOwed::applyAsLong).toArray();
-            shard.thread.execute(() -> onHeights(asked, heights));
+            long[] heights = Arrays.stream(partitions).mapToLong(heightOwed).toArray();
+            shard.thread.execute(() -> onHeights(asked, askedForMany, partition -> {
+                int index = Arrays.binarySearch(partitions, partition);
+                return index < 0 ? 0 : heights[index];
+            }));
         });
     }
 
-    private void onHeights(Map<Integer, List<LongConsumer>> asked, long[] heights) {
+    private void onHeights(
+            Map<Integer, List<LongConsumer>> asked,
+            List<Consumer<IntToLongFunction>> askedForMany,
+            IntToLongFunction owed) {
         isAsking = false;
-        int index = 0;
-        for (Map.Entry<Integer, List<LongConsumer>> callers : asked.entrySet()) {
-            long height = heights[index++];
-            callers.getValue().forEach(caller -> awaitCertificate(callers.getKey(), height, caller));
-        }
+        asked.forEach((partition, callers) ->
+                callers.forEach(caller -> awaitCertificate(partition, owed.applyAsLong(partition), caller)));
+        askedForMany.forEach(caller -> caller.accept(owed));
         askReplica();
         shard.settle();
     }

@@ -1,9 +1,11 @@
 package org.tallystick.serving;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
@@ -220,6 +222,37 @@ final class QueryHandler {
                         .map(partition -> new PartitionHeight(
                                 partition, session.mayRead(partition) ? shard.heights.of(partition) : 0))
                         .toList()));
+    }
+
+    void answer(ToNode.OwedHeadQuery query) {
+        long bytes = MemoryQuotas.SUBSCRIPTION_BYTES
+                + (long) MemoryQuotas.ASKED_PARTITION_BYTES * query.partitions().size();
+        if (!session.quota.tryTake(bytes)) {
+            fail(query.id(), 0, QueryError.BUSY);
+            return;
+        }
+        shard.owedHeights.askWithoutWaiting(query.partitions(), owed -> {
+            session.quota.release(bytes);
+            session.send(
+                    shard.mayAnswer()
+                            ? headsOwed(query, owed)
+                            : new ToClient.Failed(query.id(), 0, QueryError.UNAVAILABLE));
+        });
+    }
+
+    private ToClient headsOwed(ToNode.OwedHeadQuery query, IntToLongFunction owed) {
+        var heights = new ArrayList<PartitionHeight>();
+        boolean isSure = true;
+        for (int partition : query.partitions()) {
+            long height = 0;
+            if (session.mayRead(partition)) {
+                long attested = owed.applyAsLong(partition);
+                isSure &= attested != Long.MAX_VALUE;
+                height = Math.max(shard.heights.of(partition), attested == Long.MAX_VALUE ? 0 : attested);
+            }
+            heights.add(new PartitionHeight(partition, height));
+        }
+        return isSure ? new ToClient.Heads(query.id(), heights) : new ToClient.UnsureHeads(query.id(), heights);
     }
 
     void answer(ToNode.Watch watch) {

@@ -79,6 +79,7 @@ public final class Session {
             case ToNode.CheckpointQuery query -> queryHandler.answer(query);
             case ToNode.Fetch query -> queryHandler.answer(query);
             case ToNode.HeadQuery query -> queryHandler.answer(query);
+            case ToNode.OwedHeadQuery query -> queryHandler.answer(query);
             case ToNode.Watch watch -> queryHandler.answer(watch);
             case ToNode.HeadProofQuery query -> queryHandler.answer(query);
             case ToNode.StatusQuery query -> queryHandler.answer(query);

@@ -137,13 +137,15 @@ class PermissionsTest {
                 new ToNode.SequenceQuery(7, node.customs.publisher(), SECRETS));
         questions.forEach(client::ask);
         client.ask(new ToNode.HeadQuery(8, List.of(SECRETS)));
+        client.ask(new ToNode.OwedHeadQuery(9, List.of(SECRETS)));
         node.syncAndRun();
 
         assertThat(client.received(ToClient.Failed.class))
                 .hasSameSizeAs(questions)
                 .allMatch(failed -> failed.problem() == QueryError.FORBIDDEN);
-        assertThat(client.received(ToClient.Heads.class).getFirst().heights())
-                .containsExactly(new PartitionHeight(SECRETS, 0));
+        assertThat(client.received(ToClient.Heads.class))
+                .hasSize(2)
+                .allMatch(heads -> heads.heights().equals(List.of(new PartitionHeight(SECRETS, 0))));
         assertThat(client.heightsDelivered(SECRETS)).isEmpty();
     }
 }

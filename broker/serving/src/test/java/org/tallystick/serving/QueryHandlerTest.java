@@ -212,6 +212,25 @@ class QueryHandlerTest {
                         new ToClient.HeadProof(2, 2, null, 0, true), new ToClient.Latest(1, 1, null, null, true));
     }
 
+    /** CORE-1404. */
+    @Test
+    void theHeightsOwedComeAtOnceAndAreMarkedIfTheNodeHasForgottenThem() {
+        node.certify(node.slice(node.customs, 2, 0, "a"));
+        node.syncAndRun();
+        node.heightsOwed.put(1, 3L);
+        node.heightsOwed.put(2, Long.MAX_VALUE);
+
+        client.ask(new ToNode.OwedHeadQuery(1, List.of(1, 77)));
+        client.ask(new ToNode.OwedHeadQuery(2, List.of(2, 1)));
+        node.run();
+
+        var owed = new PartitionHeight(1, 3);
+        assertThat(client.received(ToClient.Answer.class))
+                .containsExactly(
+                        new ToClient.Heads(1, List.of(owed, new PartitionHeight(77, 0))),
+                        new ToClient.UnsureHeads(2, List.of(new PartitionHeight(2, 1), owed)));
+    }
+
     /** While nothing is certified every question waits, and each is put again for as long as its caller has time. */
     @Test
     void aQuestionTakesNoReaderWhileItWaitsForACertificate() {

@@ -72,6 +72,21 @@ class ServingBoundsTest {
     }
 
     @Test
+    void questionsThatWaitForTheReplicaCountAgainstTheAppsShareUntilTheyAreAnswered() {
+        var query = new ToNode.OwedHeadQuery(1, Collections.nCopies(ToNode.MAX_ITEMS, 1));
+        for (int i = 0; i < 600; i++) {
+            greedy.ask(query);
+        }
+        assertThat(greedy.received(ToClient.Failed.class)).contains(new ToClient.Failed(1, 0, QueryError.BUSY));
+
+        node.run();
+        greedy.ask(new ToNode.OwedHeadQuery(2, query.partitions()));
+        node.run();
+
+        assertThat(greedy.received(ToClient.Heads.class).getLast().id()).isEqualTo(2);
+    }
+
+    @Test
     void subscriptionsAreLimited() {
         node.createTopic("wide", 10_000);
         node.govern(node.guest, new CreateTopic("wider", 10_000).with(Access.OPEN));

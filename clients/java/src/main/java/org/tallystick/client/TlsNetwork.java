@@ -61,7 +61,7 @@ final class TlsNetwork implements Network {
             @Override
             public void send(ToNode message) {
                 // The engine counts on order without loss, so a node that has stopped reading loses the connection.
-                if (!connection.send(message) && connection.isOpen()) {
+                if (!connection.send(message.forLevel(connection.level())) && connection.isOpen()) {
                     connection.close();
                 }
             }

@@ -57,6 +57,7 @@ final class LyingClientSubject implements Subject, Receiver {
                     new ToNode.SequenceQuery(2, publisher, partition),
                     new ToNode.Locate(3, partition, 1),
                     new ToNode.HeadQuery(4, List.of(partition, 1)),
+                    new ToNode.OwedHeadQuery(4, List.of(partition, 1)),
                     new ToNode.Watch(4, List.of(partition, 1)),
                     new ToNode.HeadProofQuery(5, partition),
                     new ToNode.CheckpointQuery(8, partition, 1),

@@ -18,7 +18,6 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.app.AppProcess;
@@ -63,7 +62,6 @@ class ReadAfterWriteTest extends SevenMemberStory {
     }
 
     @Test
-    @KnownBug("CORE-1404")
     void aSubscriberThatLacksTheMessageIsNotCalledIdle() {
         writeAndLoseTheHome(true);
         loseVotes(Phase.ATTEST, exchange.machines());

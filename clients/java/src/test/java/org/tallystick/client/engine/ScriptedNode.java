@@ -270,6 +270,8 @@ public final class ScriptedNode {
                 watched.clear();
                 watch.partitions().forEach(partition -> watched.put(partition, heightOf(partition)));
                 answer(new ToNode.HeadQuery(watch.id(), watch.partitions()));
+            } else if (request instanceof ToNode.OwedHeadQuery query) {
+                answer(new ToNode.HeadQuery(query.id(), query.partitions()));
             } else if (request instanceof ToNode.HeadQuery query) {
                 say(new ToClient.Heads(
                         query.id(),

@@ -174,6 +174,19 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** In place of {@link Heads}, if the node may have forgotten what it attested in one of the partitions. */
+    record UnsureHeads(long id, List<PartitionHeight> heights) implements Answer {
+        @Override
+        public boolean possiblyStale() {
+            return true;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(24).i64(id).list(heights);
+        }
+    }
+
     /**
      * @param proof the header of the partition's newest batch, or null if the node holds no batch of it
      * @param recovery the number of the last one that the node knows of, or 0
@@ -417,6 +430,7 @@ public sealed interface ToClient extends Encodable {
             case 20 -> new EvidenceAccepted(in.i64());
             case 21 -> new ClockReading(in.i64(), in.u64());
             case 22 -> new Missed(in.u8());
+            case 24 -> new UnsureHeads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
             case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
             case 40 -> Placed.read(in);
             case 41 -> new Standings(in.i64(), MerklePath.read(in), in.list(Group.MAX_SIZE, SignedStanding::read));

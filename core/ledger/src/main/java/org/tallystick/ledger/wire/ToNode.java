@@ -7,6 +7,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
@@ -22,6 +23,11 @@ public sealed interface ToNode extends Encodable {
 
     /** The most partitions that one connection may subscribe to. */
     int MAX_SUBSCRIPTIONS = 16_384;
+
+    /** What to send on a connection of that level. A node closes one that brings a request which it does not know. */
+    default ToNode forLevel(int level) {
+        return this;
+    }
 
     /** Slices of the connection's own app. Each is answered by {@link ToClient.Logged} or {@link ToClient.Refused}. */
     record Publish(List<Submission> submissions) implements ToNode {
@@ -93,6 +99,23 @@ public sealed interface ToNode extends Encodable {
         public void write(ByteWriter out) {
             out.u8(7).i64(id).u32(partitions.size());
             partitions.forEach(out::u32);
+        }
+    }
+
+    /**
+     * Like {@link HeadQuery}, but the heights also cover what the node has attested, so no quorum's answers leave out an acknowledged
+     * batch. A node that may have forgotten that answers with {@link ToClient.UnsureHeads}. Only on a connection of level 3 or later.
+     */
+    record OwedHeadQuery(long id, List<Integer> partitions) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(16).i64(id).u32(partitions.size());
+            partitions.forEach(out::u32);
+        }
+
+        @Override
+        public ToNode forLevel(int level) {
+            return level >= FormatLevel.THIRD ? this : new HeadQuery(id, partitions);
         }
     }
 
@@ -241,6 +264,7 @@ public sealed interface ToNode extends Encodable {
             case 13 -> new Fetch(in.i64(), in.u32(), in.u64(), in.u64(), in.u32());
             case 14 -> new FinalSequenceQuery(in.i64(), PublisherId.read(in), in.u32());
             case 15 -> new Watch(in.i64(), in.list(MAX_ITEMS, ByteReader::u32));
+            case 16 -> new OwedHeadQuery(in.i64(), in.list(MAX_ITEMS, ByteReader::u32));
             case 20 -> new Accuse(in.i64(), Evidence.read(in));
             case 21 -> new ClockQuery(in.i64());
             case 22 -> new StandBy(in.u8());

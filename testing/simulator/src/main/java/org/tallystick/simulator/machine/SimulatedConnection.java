@@ -220,6 +220,7 @@ public final class SimulatedConnection implements Connection {
                 case ToClient.Deliver _,
                         ToClient.Latest _,
                         ToClient.Heads _,
+                        ToClient.UnsureHeads _,
                         ToClient.HeadProof _,
                         ToClient.Located _,
                         ToClient.Trimmed _,

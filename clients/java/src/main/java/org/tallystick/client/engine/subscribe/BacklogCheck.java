@@ -9,7 +9,10 @@ import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** Asks the members whether some of a subscriber's partitions have batches that it has yet to get. Their heights are unproven, so it counts them. */
+/**
+ * Asks the members whether some of a subscriber's partitions have batches that it has yet to get. Their heights are unproven, so it counts
+ * them. They cover what each has attested, since a batch can be acknowledged before a quorum has its certificate.
+ */
 final class BacklogCheck {
     private final Fetcher fetcher;
     private final List<Assignment> assignments;
@@ -42,7 +45,7 @@ final class BacklogCheck {
                 assignments.stream().map(one -> one.cursor.partition).toList();
         QuorumQuery.runUntil(
                 fetcher.route,
-                id -> new ToNode.HeadQuery(id, partitions),
+                id -> new ToNode.OwedHeadQuery(id, partitions),
                 this::take,
                 answers -> level >= members.quorum(),
                 answers -> isBehind.complete(
@@ -51,16 +54,23 @@ final class BacklogCheck {
     }
 
     private boolean take(int member, ToClient answer) {
-        if (!(answer instanceof ToClient.Heads heads)) {
+        if (answer instanceof ToClient.Heads heads) {
+            count(member, heads.heights(), true);
+        } else if (answer instanceof ToClient.UnsureHeads heads) {
+            count(member, heads.heights(), false);
+        } else {
             return false;
         }
-        if (heads.heights().stream().anyMatch(this::isUnreached)) {
+        return true;
+    }
+
+    private void count(int member, List<PartitionHeight> heights, boolean countsForAQuorum) {
+        if (heights.stream().anyMatch(this::isUnreached)) {
             ahead++;
-        } else if (heads.heights().size() == assignments.size()) {
-            level++;
+        } else if (heights.size() == assignments.size()) {
+            level += countsForAQuorum ? 1 : 0;
             isMemberInUseLevel |= fetcher.readsFrom(fetcher.route.linkTo(member));
         }
-        return true;
     }
 
     private boolean isUnreached(PartitionHeight head) {

@@ -94,6 +94,24 @@ class UnservedPartitionsTest {
         assertThat(exchange.await(subscriber.isHeldUpOrBehind())).isTrue();
     }
 
+    /** For want of a quorum that remembers what it has attested, the member in use decides, unless more than f contradict it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void membersThatAreUnsureStillShowIdlenessUnlessOthersOweABatch(boolean isOwed) {
+        exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
+        exchange.runFor(1_000);
+        var owed = List.of(new PartitionHeight(ScriptedExchange.FIRST_ID, 1));
+        exchange.nodes.forEach(node -> node.says = message -> message instanceof ToClient.Heads heads
+                ? new ToClient.UnsureHeads(heads.id(), heads.heights())
+                : message);
+        exchange.nodes
+                .subList(4, isOwed ? 7 : 4)
+                .forEach(node -> node.says = message ->
+                        message instanceof ToClient.Heads heads ? new ToClient.Heads(heads.id(), owed) : message);
+
+        assertThat(exchange.await(subscriber.isHeldUpOrBehind())).isEqualTo(isOwed);
+    }
+
     @Test
     void twoLiarsCannotMakeABacklogUp() {
         exchange.nodes.get(6).crashes();
