@@ -145,7 +145,7 @@ A model that had worked on the client asked seven members without load, as real 
 In each condition but the third, `export`, `receipt`, `lag`, `topic describe`, `topic list` and `subscribe --idle` were asked too, and were right. In the two halts, `publish` said that its outcome was unknown.
 
 A group was then added by the guide, before any of its nodes ran. `status`, `audit` and `doctor` exited 1 and named what did not answer. `roster status` showed the same and exited 0, and `lag` was right.
-`group add` exited 0 and said that the group takes new topics, and `topic create --groups 1` succeeded, both without a warning. Once the nodes ran, as `status` had advised, all of them succeeded.
+`group add` exited 0 and said that the group takes new topics, and `topic create --groups 1` succeeded, both without a warning. The first was [OPS-1660](bugs/bug-ops-1660.md). Once the nodes ran, as `status` had advised, all of them succeeded.
 
 ## What was not tried
 

@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
 final class GroupCommand {
     private static final String ROSTER = "Your own copy of the exchange's roster.";
     private static final String OUT = "The file to write.";
+    private static final long ASK_AGAIN_MILLIS = 250;
 
     @Command(description = "1. Anyone: make a draft charter from the new nodes' public files.")
     void assemble(
@@ -115,10 +116,20 @@ final class GroupCommand {
     }
 
     @Command(description = "4. Anyone, once the new nodes run: put the charter in the governance log.")
-    void add(@Parameters(paramLabel = "CHARTER") Path file, @Mixin ProfileOptions profile) {
+    void add(@Parameters(paramLabel = "CHARTER") Path file, @Mixin ProfileOptions profile) throws InterruptedException {
         Charter charter = CharterFile.read(file);
         try (TallyClient client = profile.connect()) {
             client.addGroup(charter).join();
+            long deadline = System.nanoTime() + profile.timeout().toNanos();
+            while (!client.hasQuorum(charter.number()).join()) {
+                if (System.nanoTime() - deadline >= 0) {
+                    throw new CommandException("Group " + charter.number()
+                            + " is in the exchange, but takes no message yet: no quorum of its nodes says that it is"
+                            + " current. Topics that are placed there wait for them. Nothing needs to be sent again."
+                            + " See to those nodes, and run `tally status` until it succeeds.");
+                }
+                Thread.sleep(ASK_AGAIN_MILLIS);
+            }
             System.out.println("Group " + charter.number() + " is in the exchange, and takes new topics.");
         }
     }

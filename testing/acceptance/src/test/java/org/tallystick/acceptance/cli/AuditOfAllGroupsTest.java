@@ -15,7 +15,7 @@ class AuditOfAllGroupsTest {
         try (var exchange = new SmallExchange(folder)) {
             exchange.signACharter();
             exchange.tally("audit").succeeded();
-            exchange.tally("group add charters/group-1.json").succeeded();
+            exchange.addTheGroupWithoutItsNodes();
 
             TallyProcess.Result audit = exchange.tally("audit");
 

@@ -193,7 +193,7 @@ class ManyGroupsTest {
                     folder, Map.of("TALLY_JAVA_OPTS", "-Xms128m -Xmn64m"), "node " + member + ".json"));
         }
         added.forEach(node -> node.awaitOutput("This node is current"));
-        tally("group add charters/group-2.json").succeeded();
+        assertThat(tally("group add charters/group-2.json").succeeded().out()).contains("takes new topics");
         tally("group add charters/group-2.json").succeeded();
     }
 

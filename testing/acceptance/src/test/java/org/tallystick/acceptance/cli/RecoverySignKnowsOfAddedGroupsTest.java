@@ -30,7 +30,7 @@ class RecoverySignKnowsOfAddedGroupsTest {
     void itStillAsksForThatGroupsCopiesOfTheGovernanceLog(@TempDir Path folder) throws IOException {
         try (var exchange = new SmallExchange(folder)) {
             exchange.signACharter();
-            exchange.tally("group add charters/group-1.json").succeeded();
+            exchange.addTheGroupWithoutItsNodes();
             // A later decision is voted on only by nodes that have certified this one, and stored it.
             exchange.tally("topic create releases --partitions 1").succeeded();
             exchange.nodes.killAll();
