@@ -6,6 +6,7 @@
 
 **Cause.** Group 0 logs a checkpoint of its recovery as soon as it runs, and that outranks the lost decisions.
 
-**Fix.** For the governance log, the advice has the true condition: the other nodes must not have run. The guide also says to take `cold` out for a report from an empty folder.
+**Fix.** For the governance log, the advice has the true condition: the other nodes must not have run. The guide and `sign` also say to take `cold` out for a report from an empty folder.
 
-**Test.** Only the tester's script checks the wording.
+**Tests.** `LateMemberOfARecoveryTest` reads the advice, and then plans the second recovery with its condition met and unmet. Two of its three stories fail with the old wording.
+The tester's script was run again with four members, changed only to read the condition. Once the others had run, the advice promised nothing and nothing was saved. In the control it promised all 20 messages, and they were saved.

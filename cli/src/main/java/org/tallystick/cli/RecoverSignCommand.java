@@ -205,11 +205,11 @@ final class RecoverSignCommand implements Callable<Integer> {
         var strayed = new ArrayList<>(review.strayed());
         strayed.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
         if (!strayed.isEmpty()) {
-            throw new CommandException(
-                    "Nothing was signed, because the nodes of these hold batches that an earlier"
-                            + " recovery gave up, and could not enact this one: "
-                            + SafeText.memberNames(roster, strayed)
-                            + ". Each must move its data folder aside, keep it, and report again from an empty one. See docs/guides/recovery.md.");
+            throw new CommandException("Nothing was signed, because the nodes of these hold batches that an earlier"
+                    + " recovery gave up, and could not enact this one: "
+                    + SafeText.memberNames(roster, strayed)
+                    + ". Each must move its data folder aside, keep it, and report again from an empty one,"
+                    + " without `cold` in its configuration. See docs/guides/recovery.md.");
         }
     }
 
