@@ -100,6 +100,18 @@ public final class PublishClearance {
                 failed);
     }
 
+    /** A revoked app is shown no recovery, so it could try for ever. The governance log has the proof of its revocation. */
+    private void explainWhyUnconfirmed(Consumer<ClientException> failed) {
+        Runnable tryAgain = () ->
+                failed.accept(new ClientException(Failure.UNAVAILABLE, "too few members answer to confirm the topic"));
+        if (topics.routeTo(GroupTree.ROOT).isForbiddenTheRecoveryProof()) {
+            topics.governance.readAll(
+                    GovernanceReader.Assurance.QUORUM, (catalog, isConfirmed) -> tryAgain.run(), failed);
+        } else {
+            tryAgain.run();
+        }
+    }
+
     /**
      * P8: other groups take messages while group 0 is down. So the word of a quorum there must do. Each member says that it hosts the
      * topic or, relayed by the home, that it knows of no recovery since the topic's proof. An honest one of them has heard of any recovery
@@ -108,7 +120,7 @@ public final class PublishClearance {
     private void askHosts(
             TopicLayout topic, Iterator<Integer> groups, Runnable onKept, Consumer<ClientException> failed) {
         if (!groups.hasNext()) {
-            failed.accept(new ClientException(Failure.UNAVAILABLE, "too few members answer to confirm the topic"));
+            explainWhyUnconfirmed(failed);
             return;
         }
         Route route = topics.routeTo(groups.next());

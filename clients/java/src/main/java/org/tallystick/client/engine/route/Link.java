@@ -76,6 +76,9 @@ public final class Link implements Network.Receiver {
     /** The last recovery for which the member has shown signatures since it last named one, whether or not they proved it. */
     int recoveryShown;
 
+    /** Whether the member has withheld those signatures as forbidden, which an honest one does only from a revoked app. */
+    boolean forbidsRecoveryProof;
+
     /** How many more bytes the node may deliver, as far as the client has seen. */
     private long creditBytes;
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.ledger.governance.SignedRecovery;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -49,6 +50,8 @@ final class RecoveryFetcher {
         int named = link.recovery();
         link.ask(ToNode.RecoveryQuery::new, answer -> {
             SignedRecovery proof = answer instanceof ToClient.RecoveryProof shown ? shown.proof() : null;
+            link.forbidsRecoveryProof =
+                    answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN;
             if (proof != null) {
                 link.recoveryShown = named;
                 trusted.learnRecovery(group, link.member, proof);

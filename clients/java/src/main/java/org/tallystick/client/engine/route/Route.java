@@ -278,6 +278,14 @@ public final class Route {
         routes.recoveries.fetch(group, link, then);
     }
 
+    /** True if more than f members withhold that proof, so an honest one takes this app for revoked. */
+    public boolean isForbiddenTheRecoveryProof() {
+        return readableLinks().stream()
+                        .filter(link -> link.forbidsRecoveryProof)
+                        .count()
+                > members.maxFaulty();
+    }
+
     /** All members, beginning with those to which there is a connection. */
     Stream<Integer> cheapestFirst() {
         return ranking.inTurn().sorted(Comparator.comparing(member -> existingLink(member) == null));
