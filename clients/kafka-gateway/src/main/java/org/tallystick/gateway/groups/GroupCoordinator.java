@@ -121,6 +121,7 @@ public final class GroupCoordinator {
 
     private final CommitOrder commitOrder = new CommitOrder();
     private final OfferedIds offeredIds = new OfferedIds();
+    private final WaitingClients waiters = new WaitingClients();
     private final OffsetStore offsetStore;
     private final CopiedTopics copiedTopics;
     private final FirstReads firstReads;
@@ -136,7 +137,7 @@ public final class GroupCoordinator {
         this.claim = claim;
         this.thread = thread;
         this.order = new StepQueue(thread);
-        this.sharedGroups = new SharedGroups(app, thread);
+        this.sharedGroups = new SharedGroups(app, waiters, thread);
         this.offsetStore = new OffsetStore(app, claim, sharedGroups, thread);
         this.firstReads = new FirstReads(app, offsetStore, thread);
         this.movedGroups = new MovedGroups(offsetStore, thread);
@@ -205,6 +206,9 @@ public final class GroupCoordinator {
         }
         inherit();
         firstReads.onTick(claim.isValid());
+        if (!claim.isValid()) {
+            sharedGroups.onOutage();
+        }
         awaited.values().forEach(consumers -> consumers.onTime(now()));
         awaited.values().removeIf(AwaitedConsumers::isEmpty);
         groups.values().forEach(group -> group.onTime(now()));
@@ -215,6 +219,7 @@ public final class GroupCoordinator {
             offsetStore.renewIfDue();
             copiedTopics.retryFailed();
             firstReads.tidy();
+            waiters.onSecondServed();
             if (awaited.isEmpty()) {
                 firstReads.endRunsExceptOf(groups.keySet());
             }
@@ -248,8 +253,12 @@ public final class GroupCoordinator {
             for (var in = new ByteReader(claim.handover().note(Note.CONSUMERS));
                     in.remaining() >= ConsumerTrace.BYTES; ) {
                 ConsumerTrace trace = ConsumerTrace.read(in);
-                awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
-                        .add(trace, now() + claim.overlap().toMillis());
+                if (WaitingClients.isOne(trace)) {
+                    waiters.add(trace);
+                } else {
+                    awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
+                            .add(trace, now() + claim.overlap().toMillis());
+                }
             }
         }
     }
@@ -257,7 +266,7 @@ public final class GroupCoordinator {
     /** Completes once the next gateway would wait for just the consumers that the groups have now. It writes only after a change. */
     private CompletableFuture<Void> storeConsumers() {
         var out = new ByteWriter();
-        traces().limit(MAX_TRACES).forEach(out::put);
+        Stream.concat(traces(), waiters.traces()).limit(MAX_TRACES).forEach(out::put);
         return claim.handover().setNote(Note.CONSUMERS, out.toArray());
     }
 

@@ -1,7 +1,6 @@
 package org.tallystick.gateway.groups;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,38 +26,63 @@ final class SharedGroups {
 
     private record Seen(Beat beat, long sinceMillis) {}
 
-    private record Waiter(String group, ClientName client) {}
-
     private final GatewayApp app;
     private final Executor thread;
     private final RollCall rollCall;
     private final Map<Reading, Seen> seen = new HashMap<>();
-
-    /** One can lose its session while it waits, and go on asking. */
-    private final Set<Waiter> waiters = new HashSet<>();
+    private final WaitingClients waiters;
 
     private CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
     private long lookedAtMillis = GroupCoordinator.now();
 
-    SharedGroups(GatewayApp app, Executor thread) {
+    SharedGroups(GatewayApp app, WaitingClients waiters, Executor thread) {
+        this.waiters = waiters;
         this.app = app;
         this.thread = thread;
         this.rollCall = new RollCall(app.client());
     }
 
-    /** Fails with an error that consumers retry. If the nodes that hold the leases do not answer, no subscriber can renew one either. */
+    /** Fails with an error that consumers retry. */
     CompletableFuture<?> requireNone(String group, Set<String> topics, GroupCoordinator.Caller caller) {
-        var waiter = new Waiter(group, new ClientName(caller.host(), caller.clientId()));
-        return Futures.forEach(caller.hasJoined() || waiters.contains(waiter) ? topics : Set.<String>of(), topic -> {
-            var reading = new Reading(group, topic);
-            return rollCall.beatOf(reading)
-                    .completeOnTimeout(Optional.empty(), LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-                    .exceptionally(_ -> Optional.empty())
-                    .thenAcceptAsync(beat -> beat.ifPresent(last -> requireSilent(reading, last, waiter)), thread);
-        });
+        var client = new ClientName(caller.host(), caller.clientId());
+        return Futures.forEach(topics, topic -> requireNone(new Reading(group, topic), client, caller.hasJoined()));
     }
 
-    private void requireSilent(Reading reading, Beat beat, Waiter waiter) {
+    /**
+     * If the nodes that hold the leases do not answer, no subscriber can renew one either. But a lone reader goes on without, so a client
+     * that has met a lease waits until that is known to have ended.
+     */
+    private CompletableFuture<Void> requireNone(Reading reading, ClientName client, boolean hasJoined) {
+        ConsumerTrace waiter = WaitingClients.traceOf(reading, client);
+        boolean hasWaited = waiters.contains(waiter);
+        if (!hasJoined && !hasWaited) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Optional<Beat>> lease = rollCall.beatOf(reading);
+        if (hasWaited) {
+            waiters.add(waiter);
+        } else {
+            lease = lease.completeOnTimeout(Optional.empty(), LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> Optional.empty());
+        }
+        return lease.handleAsync(
+                (beat, error) -> {
+                    if (error != null) {
+                        seen.remove(reading);
+                    }
+                    if (error != null || (beat.isPresent() && !hasLapsed(reading, beat.get()))) {
+                        waiters.add(waiter);
+                        throw new CoordinatorNotAvailableException("A native reader has the topic under that name.");
+                    }
+                    if (hasWaited) {
+                        waiters.remove(waiter);
+                    }
+                    return null;
+                },
+                thread);
+    }
+
+    private boolean hasLapsed(Reading reading, Beat beat) {
         long nowMillis = GroupCoordinator.now();
         Seen last = seen.get(reading);
         if (last == null) {
@@ -72,10 +96,12 @@ final class SharedGroups {
             last = new Seen(beat, nowMillis);
             seen.put(reading, last);
         }
-        if (nowMillis - last.sinceMillis <= beat.lasts().toMillis()) {
-            waiters.add(waiter);
-            throw new CoordinatorNotAvailableException("A native reader has the topic under that name.");
-        }
+        return nowMillis - last.sinceMillis > beat.lasts().toMillis();
+    }
+
+    /** An outage silences live readers too, so their leases count anew after one. */
+    void onOutage() {
+        seen.clear();
     }
 
     /** Call it often while there are consumers. */
@@ -84,8 +110,6 @@ final class SharedGroups {
         if (answering.isDone() && nowMillis - lookedAtMillis >= RollCall.INTERVAL.toMillis()) {
             lookedAtMillis = nowMillis;
             seen.values().removeIf(last -> nowMillis - last.sinceMillis > FORGET_MILLIS);
-            waiters.removeIf(waiter ->
-                    seen.keySet().stream().noneMatch(reading -> reading.group().equals(waiter.group)));
             answering = Futures.attempt(
                     () -> rollCall.answerIfAsked(() -> CompletableFuture.supplyAsync(readings, thread)));
         }
