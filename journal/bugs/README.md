@@ -784,6 +784,11 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-1506](bug-lib-1506.md) | LIB-1506: a lone reader that resumed again let a waiting member in |
 | [bug-client-1401](bug-client-1401.md) | CLIENT-1401: an app that was revoked around a recovery never learned it |
 | [bug-ops-1660](bug-ops-1660.md) | OPS-1660: `tally group add` said that a group takes new topics while its nodes were down |
+| [bug-core-1404](bug-core-1404.md) | CORE-1404: just after an acknowledgement, `isHeldUp` can say that a subscriber is idle (open) |
+| [bug-lib-1504](bug-lib-1504.md) | LIB-1504: a gateway's restart let waiting consumers in beside a native reader |
+| [bug-lib-1506](bug-lib-1506.md) | LIB-1506: a lone reader that resumed again let a waiting member in |
+| [bug-lib-1651](bug-lib-1651.md) | LIB-1651: a second `resume` that failed freed a running reader's name |
+| [bug-client-1401](bug-client-1401.md) | CLIENT-1401: an app that is revoked around a recovery never learns it (open) |
 | [bug-ops-1503](bug-ops-1503.md) | OPS-1503: the promise check's `rolling` could not pass |
 | [bug-lib-1201](bug-lib-1201.md) | LIB-1201: after a recovery, an app that reaches only its home could not create an encrypted topic |
 | [bug-gw-1202](bug-gw-1202.md) | GW-1202: a refused Streams job leaked its secrets once it was restarted |

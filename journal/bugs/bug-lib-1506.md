@@ -6,4 +6,6 @@
 
 **Cause.** `SavedPositions.resume` gave the earlier lease back before it took the next.
 
-**Fix.** The fix of [LIB-1503](bug-lib-1503.md) keeps the lease. This case has no test of its own.
+**Fix.** The fix of [LIB-1503](bug-lib-1503.md) keeps the lease.
+
+**Test.** `GroupSubscriberTest#aLoneReaderKeepsItsLeaseWhileItResumesAgain`, which fails without that fix. The tester's script and its control are right. Its twin for a call that fails showed [LIB-1651](bug-lib-1651.md).

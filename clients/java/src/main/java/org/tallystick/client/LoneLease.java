@@ -173,12 +173,21 @@ final class LoneLease {
     }
 
     /** It never fails, since an entry that is left behind lapses. It leaves the entry to any other lone reader that renews it. */
-    synchronized CompletableFuture<?> giveBack() {
+    CompletableFuture<?> giveBack() {
+        return end(true);
+    }
+
+    /** Leaves the entry to another lease of the same reader, whichever of the two has written it last. */
+    CompletableFuture<?> handOn() {
+        return end(false);
+    }
+
+    private synchronized CompletableFuture<?> end(boolean freesTheName) {
         if (!isEnded) {
             isEnded = true;
             turn = turn.thenCompose(free -> {
                         Version last = written;
-                        return last == null || isContested
+                        return last == null || isContested || !freesTheName
                                 ? CompletableFuture.completedFuture(null)
                                 : patiently(register.replace(last, GroupAssignment.EMPTY.encode()));
                     })

@@ -125,12 +125,14 @@ public final class SavedPositions implements AutoCloseable {
         leases.add(lease);
         return lease.take()
                 .thenCompose(taken -> resume(subscriber, topic, otherwise, requireOpen))
-                .whenComplete((resumed, error) -> giveBack(error == null ? earlier : List.of(lease)));
+                .whenComplete((resumed, error) -> end(
+                        error == null ? earlier : List.of(lease),
+                        earlier.isEmpty() ? LoneLease::giveBack : LoneLease::handOn));
     }
 
-    private CompletableFuture<Void> giveBack(List<LoneLease> ended) {
+    private CompletableFuture<Void> end(List<LoneLease> ended, Function<LoneLease, CompletableFuture<?>> how) {
         return CompletableFuture.allOf(ended.stream()
-                .map(lease -> lease.giveBack().thenRun(() -> leases.remove(lease)))
+                .map(lease -> how.apply(lease).thenRun(() -> leases.remove(lease)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -441,7 +443,7 @@ public final class SavedPositions implements AutoCloseable {
         }
         own.close();
         piledUp.forEach(saved -> saved.completeExceptionally(closedFirst()));
-        CompletableFuture<Void> givenBack = giveBack(leases);
+        CompletableFuture<Void> givenBack = end(leases, LoneLease::giveBack);
         if (!givenBack.isDone() && client.mayBlock()) {
             CloseWait.atMost(givenBack, GIVE_BACK_WAIT);
         }

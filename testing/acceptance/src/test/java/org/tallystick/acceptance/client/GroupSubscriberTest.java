@@ -30,6 +30,9 @@ import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.Register;
+import org.tallystick.client.RollCall;
+import org.tallystick.client.SavedPositions;
+import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.ClientException;
@@ -393,6 +396,49 @@ class GroupSubscriberTest {
             assertThat(next.subscriber.poll(Duration.ofSeconds(60)))
                     .map(Message::text)
                     .containsExactly(published.getLast());
+        }
+    }
+
+    /** A waiting consumer would get in at any moment in which the register shows no lease. */
+    @Test
+    void aLoneReaderKeepsItsLeaseWhileItResumesAgain() {
+        assertThatTheLeaseIsKept(
+                "resumed",
+                (saved, lone, topic) -> saved.resume(lone, topic, Start.end()).join());
+    }
+
+    @Test
+    void alsoIfThatFails() {
+        assertThatTheLeaseIsKept("mistaken", (saved, _, topic) -> {
+            var closed = owner.newSubscriber();
+            closed.close();
+            assertThatThrownBy(saved.resume(closed, topic, Start.end())::join)
+                    .hasCauseInstanceOf(ClientException.class);
+        });
+    }
+
+    private interface Resuming {
+        void again(SavedPositions saved, Subscriber lone, Topic topic);
+    }
+
+    private void assertThatTheLeaseIsKept(String name, Resuming resuming) {
+        Topic topic = owner.createTopic(name, 1).join().topic();
+        try (var client = connectWithRegisters();
+                var lone = client.newSubscriber();
+                var saved = client.savedPositions("desk");
+                var rollCall = new RollCall(client)) {
+            var reading = new RollCall.Reading("desk", name);
+            saved.resume(lone, topic, Start.end()).join();
+            while (rollCall.beatOf(reading).join().isEmpty()) {
+                lone.poll(Duration.ofMillis(100));
+            }
+
+            var again = CompletableFuture.runAsync(
+                    () -> IntStream.range(0, 10).forEach(_ -> resuming.again(saved, lone, topic)));
+            do {
+                assertThat(rollCall.beatOf(reading).join()).isPresent();
+            } while (!again.isDone());
+            again.join();
         }
     }
 
