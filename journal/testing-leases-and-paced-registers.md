@@ -42,7 +42,7 @@ These were judged by reading.
 | Test | Verdict |
 |---|---|
 | `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGetAMessage` | Its replacement, `#aLoneReaderIsRefusedWhileASharedGroupOfItsNameReads`, is stricter. |
-| `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGoOn` | Its assertions are the same, but it covers less. It no longer has a reader that has resumed without a lease, which can still happen. |
+| `GroupSubscriberTest#aLoneReaderAndASharedGroupOfOneNameDoNotBothGoOn` | Its assertions are the same, but it covers less. It no longer has a reader that has resumed without a lease, which can still happen. `ReaderWithoutALeaseTest` has since brought that story back. |
 | `SlowLineTest` | The existing cases are as strict. |
 | `ClientOneChangeBehindTest#aTrueGapThatWasTakenWithoutAQuorumOutlastsAChangeOfKeys` | It is as strict. |
 | `LostTopicFromALyingHomeTest#noEncryptedTopicTakesTheNameWhileAGroupMayStillHostThePlainOne` | It is as strict. |

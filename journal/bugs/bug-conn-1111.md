@@ -8,11 +8,15 @@
 
 **Fix.** For 30 s, the lowest offset counts at which any client of that name begins. A gateway that has been well for 30 s, and awaits no consumer, ends the runs of all groups without members.
 
-**What remains.** A consumer with `earliest` that joins sooner than that is taken for one that has lost its session, so the second half of the script, which waits 15 s, still fails. With the same client ID the two send the same bytes. To tell other IDs apart is left to try.
+**What remains.** A consumer with `earliest` that joins sooner than that is taken for one that has lost its session, so the second half of the script, which waits 15 s, still fails. With the same client ID the two send the same bytes.
 `ResumedOffsetsTest#aGroupThatChangesToEarliestWhileItsGatewayIsDownGetsItsBacklog` is marked as expected to fail.
 
 **Tests.** `StartWatchTest#aStrangerThatBeginsAtTheEndIsNotTakenForAGroupThatBeginsAtTheStart`, and `TableNoteTest#aRunsStartOnlyFallsAndEndsWithItsGroup`.
 
 **Cost.** A group with `latest` can be given old records at a rebalance, if a client of its name began at the start within those 30 s.
+
+**A try that failed.** The claim was made to list each group's client IDs, and a group whose members all came with other IDs had its run ended. The marked test then passed, given a new client ID.
+But a consumer with `latest` that is replaced while its gateway is down looks the same if each process has its own ID. It went on at offset 22 in place of 11. That is the more common story, so the change was dropped.
+`ResumedOffsetsTest#aGroupWhoseConsumerIsReplacedWhileItsGatewayIsDownSkipsNothing` keeps it.
 
 **No exact rule exists** for what is left. [A page of its own](../where-a-group-began.md) shows why.

@@ -12,5 +12,6 @@ With that step added to the tester's script, all three groups got all 20 records
 To give every group the start while MirrorMaker runs would send each new one with `latest` through the whole history.
 
 **Test.** `ResumedOffsetsTest#soDoesAGroupThatOnlyItsOperatorHasLookedForDuringAMove`.
+`#andOneThatNobodyHasLookedFor` is marked as expected to fail. Its group sends what the new group of the first test sends, and needs the other answer, so no gateway can pass both.
 
 **Cost.** In such an app, a new group that somebody has described before its first start reads the copied topics from their start.

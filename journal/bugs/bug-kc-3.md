@@ -23,7 +23,8 @@ A roll call for lone readers lost against that. Each would have asked a quorum e
 A consumer that assigns itself is no member of its group, and its fetches name none. Its questions and commits look like those of a tool that resets offsets, which must work beside a reader.
 
 **Tests.** In `GroupSubscriberTest`, the five from `#aLoneReaderIsRefusedWhileASharedGroupOfItsNameReads` on. In `FencedReaderTest`, `#aResetStopsASubscriberThatSharesTheTopic` and the next four, of which the last is marked for what remains.
-That one at first failed for a wrong reason: its consumer began at the end, and the test timed out.
+`ReaderWithoutALeaseTest` has a lone reader that resumes beside a shared group because it cannot reach the leases. It fails without the fence of the saves.
+The marked one at first failed for a wrong reason: its consumer began at the end, and the test timed out.
 
 **Cost.** A gateway with consumers asks a quorum one more question every 2 s. Under a name that Kafka's consumers have used, a native reader takes two writes and up to 6 s longer to start, and its app one more publisher ID.
 A lone reader writes a brief register every 6 s for each topic, under a further ID. Its `close` waits for one more write, and its `resume` for 8 s if those registers' nodes are down. Another kind follows a dead one only after 22 s.

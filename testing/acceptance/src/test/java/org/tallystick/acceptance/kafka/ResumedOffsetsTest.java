@@ -409,6 +409,26 @@ class ResumedOffsetsTest {
         }
     }
 
+    /** It has run at the old cluster without a commit, so it asks just as the new group of the last test does. */
+    @Test
+    @KnownBug("CONN-1401")
+    void andOneThatNobodyHasLookedFor() throws Exception {
+        client.createTopic(ORDERS.topic(), 1).join();
+        try (var _ = gatewayOf(profile);
+                var copier = new KafkaProducer<>(
+                        settingsOf("connector-producer-MirrorSourceConnector-0"),
+                        new StringSerializer(),
+                        new StringSerializer());
+                var mover = Admin.create(
+                        settingsOf("customs->exchange|MirrorCheckpointConnector|checkpoint-target-admin"))) {
+            createTheTopicOfCheckpoints(mover);
+            copier.send(new ProducerRecord<>(ORDERS.topic(), "published during the move"))
+                    .get();
+
+            assertThat(resumedOffset(ORDERS)).isZero();
+        }
+    }
+
     private void createTheTopicOfCheckpoints(Admin mover) throws Exception {
         mover.createTopics(
                         List.of(new NewTopic(exchange.roster().memberName(0) + ".checkpoints.internal", 1, (short) 1)))
@@ -608,22 +628,40 @@ class ResumedOffsetsTest {
     @Test
     @KnownBug("CONN-1111")
     void aGroupThatChangesToEarliestWhileItsGatewayIsDownGetsItsBacklog() throws IOException {
+        assertThat(firstOffsetsAroundAnOutage("earliest", "shared").getLast()).isZero();
+    }
+
+    /** Until it is told its offset, the successor sends the same as one that has changed to {@code earliest}. */
+    @Test
+    void aGroupWhoseConsumerIsReplacedWhileItsGatewayIsDownSkipsNothing() throws IOException {
+        List<Long> offsets = firstOffsetsAroundAnOutage("latest", "successor");
+
+        assertThat(offsets.getLast()).isEqualTo(offsets.getFirst());
+    }
+
+    /** Those that a consumer with {@code latest} gets, and then its successor. */
+    private List<Long> firstOffsetsAroundAnOutage(String laterReset, String laterClientId) throws IOException {
         client.createTopic(ORDERS.topic(), 1).join();
         publish(1);
-        Map<String, Object> member = Map.of("group.id", GROUP, "group.instance.id", "one");
-        try (var before = new UncommittedReader("latest", member);
+        long first;
+        try (var before = new UncommittedReader("latest", Map.of("group.id", GROUP, "group.instance.id", "one"));
                 var _ = gatewayOf(profile)) {
-            GatewayRig.until("it had read", () -> {
-                publish(1);
-                return before.poll();
-            });
+            first = firstOffsetOf(before);
         }
-
         try (var _ = gatewayOf(profile);
-                var after = new UncommittedReader("earliest", member)) {
-            GatewayRig.until("it had read", after::poll);
-            assertThat(after.offsets).startsWith(0L);
+                var after = new UncommittedReader(
+                        laterReset,
+                        Map.of("group.id", GROUP, "group.instance.id", "one", "client.id", laterClientId))) {
+            return List.of(first, firstOffsetOf(after));
         }
+    }
+
+    private long firstOffsetOf(UncommittedReader reader) {
+        GatewayRig.until("it had read", () -> {
+            publish(1);
+            return reader.poll();
+        });
+        return reader.offsets.getFirst();
     }
 
     /** A member that never commits, of the group that is named after its {@code auto.offset.reset}. */
