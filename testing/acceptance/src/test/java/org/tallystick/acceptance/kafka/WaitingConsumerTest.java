@@ -97,7 +97,9 @@ class WaitingConsumerTest {
 
     private long offsetFor(String clientId, Duration patience) {
         try (var asking = rig.consumer("group.id=desk", "client.id=" + clientId)) {
-            return asking.committed(Set.of(partition), patience).get(partition).offset();
+            return List.copyOf(asking.committed(Set.of(partition), patience).values())
+                    .getFirst()
+                    .offset();
         }
     }
 }
