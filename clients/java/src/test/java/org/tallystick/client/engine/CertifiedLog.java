@@ -35,6 +35,7 @@ import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
@@ -90,6 +91,9 @@ public final class CertifiedLog {
     public int statedRecovery;
 
     public boolean namesGovernanceHeights;
+
+    /** The format level that further batches of messages and their checkpoints state. */
+    public int level = FormatLevel.LATEST;
 
     Runnable onRecovery = () -> {};
 
@@ -310,12 +314,13 @@ public final class CertifiedLog {
         int partition = slices.get(0).header().partition();
         return certify(
                 Batch.after(
-                        headAt(partition, of(partition).size()),
-                        0,
-                        0,
-                        timeMillis,
-                        namesGovernanceHeights ? catalog.head().height() : 0,
-                        slices),
+                                headAt(partition, of(partition).size()),
+                                0,
+                                0,
+                                timeMillis,
+                                namesGovernanceHeights ? catalog.head().height() : 0,
+                                slices)
+                        .atLevel(level),
                 signers);
     }
 
@@ -340,7 +345,8 @@ public final class CertifiedLog {
         var checkpoint = new Checkpoint(
                 snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
         CertifiedRange range = certify(
-                Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, governanceHeight, checkpoint),
+                Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, governanceHeight, checkpoint)
+                        .atLevel(level),
                 roster.group(0).quorum());
         of(partition).add(range);
         checkpoints.put(partition, CertifiedCheckpoint.of(range, 0));

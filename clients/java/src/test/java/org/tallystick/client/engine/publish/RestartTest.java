@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.LogQueries;
 import org.tallystick.client.engine.ScriptedExchange;
@@ -24,6 +25,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -172,6 +174,44 @@ class RestartTest {
 
         exchange.await(after.send(text("b")));
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
+    }
+
+    /** Libraries of level 2 draw a session's last bits at random, so there they do not show that its start is true. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void aDeadProcessOfThePreviousReleaseThatWasDatedAheadFencesNobody(boolean asksFirst, boolean isTrimmed) {
+        assertThat(sendAfterASessionThatLooksWitnessedTwice(FormatLevel.SECOND, asksFirst, isTrimmed))
+                .isCompleted();
+        assertThat(exchange.loggedTexts(FIRST_ID)).endsWith("next");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void fromLevel3TheSameSessionIsASuccessors(boolean asksFirst, boolean isTrimmed) {
+        var sent = sendAfterASessionThatLooksWitnessedTwice(FormatLevel.THIRD, asksFirst, isTrimmed);
+
+        assertThat(exchange.failureOf(sent).failure()).isEqualTo(Failure.FENCED);
+    }
+
+    /** One member's clock is 25 s ahead, and the session is dated 5 s after this process started. */
+    private CompletableFuture<Receipt> sendAfterASessionThatLooksWitnessedTwice(
+            int level, boolean asksFirst, boolean isTrimmed) {
+        exchange.log.level = level;
+        exchange.home().clockErrorMillis = 25_000;
+        exchange.runFor(5_000);
+        long session = exchange.wallMillis() << 16;
+        exchange.await(second.engine
+                .newPublisher(PublisherOptions.DEFAULT.withId(0, 0, session))
+                .send(text("other")));
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+        if (asksFirst) {
+            exchange.await(before.nextSequence(FIRST));
+        }
+        var sent = before.send(text("next"));
+        exchange.runFor(5_000);
+        return sent;
     }
 
     @Test
