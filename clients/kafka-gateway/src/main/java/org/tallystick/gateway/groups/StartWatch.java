@@ -16,7 +16,8 @@ import org.tallystick.client.model.TopicPartition;
  *
  * <p>To look up the end shows nothing, as a consumer that begins at the start may do that too. A fetch from it does. Groups whose consumers
  * have one {@link ClientName} are told in turn. If they cannot be, nothing counts until as many have begun as were told.
- * Any client of that name may be the group's, so the lowest offset counts at which one has begun.
+ * Any client of that name may be the group's, so the lowest offset counts at which one has begun. No end counts
+ * while a connection has looked up nothing but the start and has yet to fetch, since the group would skip its backlog if that is its member.
  */
 final class StartWatch {
     /** How long a consumer may take to begin, before another group of its name is told. */
@@ -36,6 +37,10 @@ final class StartWatch {
         long end = -1;
         long other = -1;
         boolean hasBegun;
+
+        boolean isAboutToBeginBelow(long offset) {
+            return !hasBegun && end < 0 && 0 <= other && other < offset;
+        }
     }
 
     /** The groups of one client name that have been told of no offset in one partition, and what has been looked up since. */
@@ -105,7 +110,7 @@ final class StartWatch {
         }
         round.byConnection.computeIfAbsent(connection, _ -> new Lookups()).end = end;
         // Nothing lies before this end, so it takes no fetch to show that the group may go on there.
-        return end == 0 ? onFetch(client, connection, partition, 0) : List.of();
+        return end == 0 ? onFetch(client, connection, partition, 0) : settleIfKnown(round, partition);
     }
 
     /** For the start, or a time. */
@@ -138,26 +143,35 @@ final class StartWatch {
         if (offset != its.end && offset != its.other) {
             // It was reading already, and has only measured its lag.
             round.byConnection.remove(connection);
-            return List.of();
+            return settleIfKnown(round, partition);
         }
         its.hasBegun = true;
+        round.beginners++;
         round.lowest = Math.min(round.lowest, offset);
         round.hasAnyAtTheEnd |= offset == its.end;
-        if (++round.beginners < round.generationsByGroup.size()) {
-            return List.of();
-        }
-        settle(round, partition);
-        return round.generationsByGroup.keySet().stream()
-                .map(group -> new Beginning(group, partition, round.lowest, round.hasAnyAtTheEnd))
-                .toList();
+        return round.isSettled ? beginningsIn(round, partition) : settleIfKnown(round, partition);
     }
 
-    private void settle(Round round, TopicPartition partition) {
+    private List<Beginning> settleIfKnown(Round round, TopicPartition partition) {
+        if (round.isSettled
+                || round.beginners < round.generationsByGroup.size()
+                || (round.hasAnyAtTheEnd
+                        && round.byConnection.values().stream()
+                                .anyMatch(its -> its.isAboutToBeginBelow(round.lowest)))) {
+            return List.of();
+        }
         round.isSettled = true;
         round.generationsByGroup.forEach((group, generation) -> begun.put(new Reader(group, partition), generation));
         while (begun.size() > MAX_ENTRIES) {
             begun.pollFirstEntry();
         }
+        return beginningsIn(round, partition);
+    }
+
+    private static List<Beginning> beginningsIn(Round round, TopicPartition partition) {
+        return round.generationsByGroup.keySet().stream()
+                .map(group -> new Beginning(group, partition, round.lowest, round.hasAnyAtTheEnd))
+                .toList();
     }
 
     private @Nullable Round roundOf(ClientName client, TopicPartition partition) {

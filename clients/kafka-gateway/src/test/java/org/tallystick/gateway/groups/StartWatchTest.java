@@ -64,6 +64,34 @@ class StartWatchTest {
     }
 
     @Test
+    void norIsItWhileAnotherConnectionHasLookedUpTheStartAndHasYetToFetch() {
+        tell("audit");
+        watch.onOtherLookedUp(CLIENT, 3, ORDERS, 0);
+
+        assertThat(beginAtTheEnd(4, 7)).isEmpty();
+        assertThat(watch.onFetch(CLIENT, 3, ORDERS, 0)).containsExactly(new Beginning("audit", ORDERS, 0, true));
+    }
+
+    @Test
+    void aGroupIsNotedOnceThatConnectionProvesToBeAMonitor() {
+        tell("billing");
+        watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);
+        beginAtTheEnd(1, 7);
+
+        assertThat(watch.onEndLookedUp(CLIENT, 2, ORDERS, 9, 0))
+                .containsExactly(new Beginning("billing", ORDERS, 7, true));
+    }
+
+    @Test
+    void orToBeReadingAlready() {
+        tell("billing");
+        watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);
+        beginAtTheEnd(1, 7);
+
+        assertThat(watch.onFetch(CLIENT, 2, ORDERS, 3)).containsExactly(new Beginning("billing", ORDERS, 7, true));
+    }
+
+    @Test
     void aClientMayFetchOnAnotherConnection() {
         tell("billing");
         watch.onEndLookedUp(CLIENT, 1, ORDERS, 7, 0);
