@@ -166,7 +166,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + lacking.stream().map(String::valueOf).collect(Collectors.joining(" and "))
                             + (doesWithoutEarlier ? ", and the supplied batches do not show where that began" : "")
                             + ". Get every member's report and supply, or add --earlier with your own copy of that recovery's folder."
-                            + " If no member has it, see docs/guides/recovery.md.");
+                            + " If no member has it, or the recoveries together list over 100,000 partitions, see docs/guides/recovery.md.");
         }
     }
 

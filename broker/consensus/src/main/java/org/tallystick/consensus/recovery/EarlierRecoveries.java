@@ -70,16 +70,18 @@ final class EarlierRecoveries {
      * The recoveries that a plan's bases descend from.
      *
      * @param unsettled those that are not stated as they were signed: for lack of proof, or of room
-     * @param unknown those that are neither proven nor inferred. No plan that descends from one may be signed
+     * @param unknown those that are not stated at all, for either reason. No plan that descends from one may be signed (P2)
      */
     record Line(List<RecoveryBases> stated, Set<Long> unsettled, Set<Long> unknown) {}
 
-    /**
-     * The recoveries in whose views these bases lie, and so on back, as far as they are known and there is room.
-     *
-     * @param seams if given, what stands in for a recovery that is not proven
-     */
+    /** The recoveries in whose views these bases lie, and so on back. Any seams stand in for one that is not proven. */
     Line behind(List<RecoveryBases.Base> bases, @Nullable Seams seams) throws InvalidProofException {
+        return behind(bases, seams, false);
+    }
+
+    /** @param isBrief true once they do not fit. Each then has only the bases that a kept log needs */
+    private Line behind(List<RecoveryBases.Base> bases, @Nullable Seams seams, boolean isBrief)
+            throws InvalidProofException {
         var line = new Line(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
         var wanted = new TreeMap<Long, Set<Integer>>();
         Consumer<RecoveryBases.Base> want =
@@ -94,19 +96,25 @@ final class EarlierRecoveries {
                     "the reports disagree about what recovery " + next
                             + " kept, so some of them are false. The sides are "
                             + accountsOf(next).values() + ". See docs/guides/recovery.md");
+            Set<Integer> partitions = wanted.getOrDefault(next, Set.of());
             RecoveryBases found = proven.isEmpty() ? null : proven.getFirst();
             if (found == null && seams != null) {
-                found = seams.basesOf(next, wanted.getOrDefault(next, Set.of()));
-            }
-            if (proven.isEmpty() || proven.getFirst().weight() > room) {
-                line.unsettled.add(next);
+                found = seams.basesOf(next, partitions);
+            } else if (found != null && isBrief) {
+                int of = found.number();
+                found = found.restrictedTo(id -> partitions.contains(id) && (seams == null || !seams.beginsIn(of, id)));
             }
             if (found != null && found.weight() <= room) {
                 room -= found.weight();
                 line.stated.add(found);
                 found.bases().forEach(want);
-            } else if (proven.isEmpty()) {
+            } else if (found != null && !isBrief) {
+                return behind(bases, seams, true);
+            } else {
                 line.unknown.add(next);
+            }
+            if (found == null || line.unknown.contains(next) || !proven.contains(found)) {
+                line.unsettled.add(next);
             }
         }
         return line;

@@ -3,6 +3,7 @@ package org.tallystick.consensus.recovery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ final class Seams {
 
     private static boolean keeps(Leaf base, Leaf other) {
         return !other.outranks(base) && !RecoveryBases.Base.of(base).leavesOut(other.height(), other.batchHash());
+    }
+
+    /** True if the supplied log has been trimmed of all that was certified before that recovery. */
+    boolean beginsIn(int recovery, int partition) {
+        return new RecoveryBases(recovery, List.of()).equals(basesOf(recovery, Set.of(partition)));
     }
 
     /**

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -115,6 +116,13 @@ public record RecoveryBases(
         return wanted == number
                 ? Optional.of(new RecoveryBases(number, bases))
                 : earlier.stream().filter(other -> other.number == wanted).findFirst();
+    }
+
+    /** This recovery alone. The other partitions count as having started empty, which gives up all that their true bases did (P2). */
+    public RecoveryBases restrictedTo(IntPredicate isListed) {
+        return new RecoveryBases(
+                number,
+                bases.stream().filter(base -> isListed.test(base.partition())).toList());
     }
 
     /** Null if the group has had no recovery. */
