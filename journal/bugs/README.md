@@ -611,7 +611,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kb-4](bug-kb-4.md) | KB-4: one damaged block made a recovery lose intact messages unseen |
 | [bug-ops-702](bug-ops-702.md) | OPS-702: a new member was charged for its predecessor's messages |
 | [bug-ops-705](bug-ops-705.md) | OPS-705: an old publisher's messages were logged but never acknowledged |
-| [bug-core-804](bug-core-804.md) | CORE-804: a second recovery forgot what the first gave up (open beyond 100,000 bases) |
+| [bug-core-804](bug-core-804.md) | CORE-804: a second recovery forgot what the first gave up (open as a halt beyond 100,000 bases) |
 | [bug-core-803](bug-core-803.md) | CORE-803: an abandoned replacement kept groups from being added |
 | [bug-kb-5](bug-kb-5.md) | KB-5: a recovery's signers must choose between two rival locks (open) |
 | [bug-ops-1406](bug-ops-1406.md) | OPS-1406: a plan keeps a log that nobody can serve (open) |

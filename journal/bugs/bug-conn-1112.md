@@ -10,4 +10,8 @@
 
 **Test.** `StartWatchTest#aMonitorThatLooksUpBothEndsChangesNothing`.
 
-**Cost.** None.
+**A demand that this fix dropped.** Before it, no end was noted while another connection of that name had looked up the start, and a second checker missed that in `StartWatchTest`.
+It matters if a member with `earliest` has looked up the start and has yet to fetch, while a stranger begins at the end. A rebalance just then made the group skip its backlog.
+The rule is back for a connection that has looked up the start alone. It ends once that connection fetches or looks up the end. `#norIsItWhileAnotherConnectionHasLookedUpTheStartAndHasYetToFetch` has the old demand, and fails without the rule.
+
+**Cost.** A group with `latest` gets no note if a client of its name asks for the start and nothing else, between the group's question for its offsets and its first fetch. Until it commits, it then behaves as in Kafka, which is [GW-805](bug-gw-805.md).

@@ -11,6 +11,7 @@
 **Fix.** Its last four bits now say whether the app's own clock agreed with the quorum to within a second. Two such starts that are over 2 s apart have their order, whatever a single member says.
 
 **Test.** `RestartTest#oneMemberWhoseClockIsAheadDoesNotUnfenceTheEarlierProcess` fails without the fix.
+`#aDeadProcessOfThePreviousReleaseThatWasDatedAheadFencesNobody` fails if the bits count at level 2, and `#fromLevel3TheSameSessionIsASuccessors` if they do not at level 3. Each learns of the session by a refusal, by asking, and after a trim.
 
 **Cost.** Two processes that start in one millisecond draw the same session once in 4,096 times, and not once in 65,536. One in 16 of the previous release's sessions has those bits by chance, so they count only from level 3.
 If a member's clock and one of the two apps' clocks are both wrong, starts within that error still have no order, as [LIB-206](bug-lib-206.md) says.

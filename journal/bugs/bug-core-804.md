@@ -1,4 +1,4 @@
-# CORE-804: a second recovery forgot what the first gave up (open beyond 100,000 bases)
+# CORE-804: a second recovery forgot what the first gave up (open as a halt beyond 100,000 bases)
 
 **Found by.** A model that tested the fixes of recoveries and had not written them. It saw this once on real processes.
 
@@ -18,11 +18,15 @@ The last certificate that a supplied log has before that recovery's views is of 
 That costs availability, where every disk and every folder has lost the proof. A reader that has stood still since the earlier recovery may get messages again or stop with `DIVERGED`, as was weighed above, since a store keeps one certificate for up to 256 batches. Members may have to report again from empty folders and supply their whole logs.
 If three node keys have changed since, the old certificates' views prove nothing, and those logs cannot be kept at all. An inferred account may also differ from the true one, so a third recovery that is shown both needs the second's folder.
 
-**What remains.** A plan has room for 100,001 bases of earlier recoveries, so that a survey fits a frame. That is sixteen recoveries at 6,000 partitions, and two at 50,000. `--without-earlier` still leaves the older ones out.
-To refuse would end such a group for good, with no liar. To state that they kept nothing would make true history unreadable while it is retained. Neither was built.
+**A third fix.** A plan has room for 100,001 bases of earlier recoveries, so that a survey fits a frame. That is sixteen recoveries at 6,000 partitions, and two at 50,000. `--without-earlier` still left the older ones out, so a liar could serve what those had lost.
+Now a plan that does not fit lists only the bases that a kept log needs. It drops a partition whose line of bases does not pass through that recovery, and one whose supplied log begins in that recovery's views. A partition that is not listed counts as having started empty, so the plan gives up no less than the true bases did.
+If the rest does not fit either, nobody can sign. Plans that fit are the same as before, and no format has changed. This was tested in the planner alone, and not on real processes.
+
+**What remains** is a halt in place of the wrong answer. A group whose retained logs reach back behind that many recoveries can never be recovered again, though no member has lied. To show that logs are trimmed, members must also supply them whole.
+To state that the oldest recoveries kept nothing would make true history unreadable while it is retained. A plan could instead carry a Merkle root of the older bases, with a proof for each partition on request. That changes what nodes and clients exchange, and was not built.
 
 **Cost.** A further kind of part in a supply, and `sign` reads each supply twice.
 
 **Tests.** `RecoverCommandTest#noPlanIsSignedWithoutProofOfWhatAnEarlierRecoveryKept`, and in `LostBranchTest`, `aPlanGivesItUpThoughNoReportRemembersTheFirstRecovery` and `aPlanSaysSoIfItsOnlySupplierHidesTheFirstRecovery`.
 The second fix has `aPlanThatDoesWithoutAnyProofOfTheFirstRecoveryGivesItUpAllTheSame`, which has the inputs and the demand of the first marked test. `RecoverCommandTest` enacts such a plan on real processes.
-`aThirdRecoveryGivesItUpThoughTheSecondHadAllThePartitionsThatAGroupCanHave` is marked for what remains.
+The third has `aThirdRecoveryGivesItUpThoughTheSecondHadAllThePartitionsThatAGroupCanHave`, which was marked, and `EarlierRecoveriesTest`. They fail without it. `#aGroupWhoseLogsReachBackBeyondAllOfThemCanBeRecoveredToo` is marked for what remains.
