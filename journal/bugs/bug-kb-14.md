@@ -11,4 +11,14 @@
 
 So each view was renewed once, and no leader was replaced. Those runs slowed only what nodes receive, so they may not have made `Shortage` step a node down, and that half of the lead stands.
 
+**Tried again,** with stories, in which all work takes time. Two members stay down, and the other five restart after 5 s with 6,000 partitions.
+
+| Cores of a node | Messages a second | Further trouble | Nothing acknowledged for | Changes of leader after the restart |
+|---|---|---|---|---|
+| 1 | 2,000 | One node keeps 35% of its CPU. | About 10 s | 0 |
+| 2 | 4,000 | One keeps 25%, and another's disk is 100 ms slower. | About 5 s | 931, all in the first 10 s |
+| 0.33 | 1,000 | None | About 30 s | 80 |
+
+In the last run three nodes did step down, but that set off no storm, and the rate rose from then on. Its stall is [KB-16](bug-kb-16.md). In no run did leaders keep changing, so the lead is weaker now. None had a recovery.
+
 **No test shows it,** since nothing has repeated it.

@@ -5,6 +5,18 @@
 **Cause.** With two members frozen, every quorum needs all five others. In both long waits one of those had lost much of its processor time to the host.
 In the wait of 9.6 s that node also served its share of the returning members' catch-up. Why leaders changed twice as often as needed with 42,000 partitions is not known.
 
-**No fix has been tried.** A returning node could fetch nothing from the peer for which a bare quorum waits.
+**As a story.** `bare-quorum` has 25,000 messages a second. One member's cores run at half speed, and two others freeze for 7 s.
 
-**No test shows it.** In the simulator it costs a node no time to serve history.
+| Trouble | Slowest message |
+|---|---|
+| The slow member alone | 1.3 s |
+| The freeze alone | 1.3 s |
+| Both | 10.5 s, and 8.4 s with seed 2 |
+
+During the freeze the five acknowledged 84% of what was offered, which would explain little more than a second. But the median was 0.5 s, and the slowest messages were all of one publisher. One slice waited 7 s for its COMMITs, and another 6.7 s to be admitted.
+The slow node spent 0.29 of a core on the returning members' reads.
+
+**An attempt that failed.** A node stepped down only while a quorum of others was alive and said that it was fit. It stepped down all the same, 0.4 s into the freeze, and the slowest message took 10.4 s.
+A returning node could also fetch nothing from the peer for which a bare quorum waits. That has not been tried.
+
+**Test.** `StarvedNodesTest#noMessageWaitsLongWhileTwoMembersFreezeAndAThirdIsSlow` allows 5 s, and is marked as expected to fail.

@@ -20,4 +20,8 @@ Those and their envelopes took 19 s of its time, and heartbeats and probes took 
 
 The story `blackout` did not show it either, with 1.5 and 1.8 cores for a load that takes 1.2. The last partition resumed 17 and 14 s after the restart, and the nodes then worked the backlog off faster than it had come.
 
-**No test shows it,** and no fix has been tried.
+**The story `starved-blackout` shows it,** with about the share of a core that the run's nodes had. Each has 0.3 cores, and 1,000 messages a second take 0.22 to 0.24 of one, with a p99 under 150 ms.
+After the power cut the nodes use all that they have, and acknowledge nothing for 60 s. They renew 6,000 views in the first 20 s. One traced slice then took 31 s to be proposed and 26 s to be prepared, so they seem to work on all partitions at once and finish none.
+The last partition resumed 83 s after the restart, by when the load had ended. With seed 2 it was over a minute too. Part of that is cold code, which the story makes up to seven times slower at first.
+
+**Test.** `StarvedNodesTest#everyPartitionResumesWithinAMinuteOfAPowerCut` is marked as expected to fail. No fix has been tried.

@@ -36,7 +36,29 @@ It needed no level. To a node of the previous release, a new one is like one who
 | `cut` | 6 | 22,255 of 22,625 | 0.9 s | 1 s |
 | `spam` | 6 | 8,175 | 15.5 s | 1.5 s |
 
-Signatures took 2.05 of a node's 4.2 busy cores, so they doubled its work. Even with twice the cores, two flooding liars held every message up for many seconds, while two thirds of the cores were idle. That was not traced.
-A likely part is that each link's checks run one after another. Such a halt is worse than the bug, so the change was left out. Checking one message's signatures on several threads has not been tried, and nor have checks by subscribers.
+Signatures took 2.05 of a node's 4.2 busy cores, so they doubled its work. Even with twice the cores, two flooding liars held every message up for many seconds, while two thirds of the cores were idle.
+Such a halt is worse than the bug, so the change was left out.
+
+**A third attempt** put the second's checks in parallel. It changed only the stories' model of the node's threads, to see whether the real change could pass. Each row is one run.
+
+| What was changed | Story, cores | Worst delay | Its limit |
+|---|---|---|---|
+| A peer's message is checked on up to eight threads. | `cut`, 3 | Some messages never arrived. | 1 s |
+| The same | `spam`, 3 | Some messages never arrived. | 1.5 s |
+| The same | `spam`, 6 and 12 | 23.2 and 14.8 s | 1.5 s |
+| Also, the home checks on other threads and nothing waits for that. A node pays once for a signature, and only five sevenths of the price. | `cut`, 3 | 10.1 s | 1 s |
+| The same | `spam`, 3 | 13.2 s | 1.5 s |
+| The same | `spam`, 6 | 0.9 s, with a p99 of 139 ms | 1.5 s, and 130 ms |
+| Only the first node that sees a signature pays for it, in full. | `spam`, 3 | 1.8 s | 1.5 s |
+
+That traced the collapse: the one thread that serves clients also checked their signatures, and was full. But without that fault the nodes still lack the CPU.
+Five sevenths is the least that any such fix can pay. A quorum may hold only three honest members, so at most two members may leave a signature unchecked. That came to 3.2 busy cores in the calm, where the stories have 3.
+So no arrangement of threads passes them, and the last row, which is too cheap to be a fix, fails too.
+
+**A fourth attempt** had each subscriber check each slice's signature, and pass over a bad one. That took five lines in `MessageIterator`, and the marked test passed.
+But `TagsTest#aBadSignatureThatAllAcceptIsLoggedAndHoldsUpNoSubscriber` then broke `P3_SUBSCRIBER_SEES_THE_LOG`. The message is certified and has an offset, so to pass over it leaves a gap, which P2 forbids. To stop at it lets one rogue app halt all readers of a topic.
+To hand it over as unreadable still gives it to the app, and would have the brief's returning subscribers check a signature for every slice of three days.
+
+**What is left** is a choice between this bug and the brief's demand that signatures stay off the hot path. With twice the cores the third attempt nearly meets the targets. A topic's `--check-signatures` makes that choice today.
 
 **Test.** `TagsTest#noSubscriberIsGivenAMessageThatCanHaveNoValidReceipt` is marked.

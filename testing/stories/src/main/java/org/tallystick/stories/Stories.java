@@ -97,7 +97,13 @@ final class Stories {
                                 Trouble.of(10, 1.1, PAUSE, 5),
                                 Trouble.of(15, 0.5, PAUSE, 2)),
                         noMessageOver(600, 2, 20),
-                        unaffectedWithin(1.5, CALM, 5, 20)));
+                        unaffectedWithin(1.5, CALM, 5, 20)),
+                // Either trouble alone holds no message for over 1.4 s.
+                atPeak(
+                        "bare-quorum",
+                        17,
+                        List.of(Trouble.of(3, 14, SLOW_CORES, 2).by(50), Trouble.of(5, 7, PAUSE, 0, 5)),
+                        noMessageOver(5000, 2, 17)));
     }
 
     private static List<Story> lies() {
@@ -155,6 +161,13 @@ final class Stories {
                         List.of(Trouble.of(5, 4, CRASH, 0, 1, 2, 3, 4, 5, 6)),
                         SMALL,
                         List.of(everyPartitionResumes(4000, 9, 20))),
+                // Before the power cut, the nodes carry this load on three quarters of what they have.
+                new Story(
+                        "starved-blackout",
+                        workload(55, trade(1_000)),
+                        List.of(Trouble.of(5, 5, CRASH, 0, 1, 2, 3, 4, 5, 6)),
+                        new Hardware(0.3, 20),
+                        List.of(everyPartitionResumes(60_000, 10, 20))),
                 new Story(
                         "retries",
                         resending(30, 0.15),

@@ -1,0 +1,31 @@
+package org.tallystick.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.stories.rig.Playback;
+
+/** Stories in which a fault meets nodes that are short of CPU. Only their own targets count, so that no other miss passes for the bug. */
+@Tag("slow")
+class StarvedNodesTest {
+    @Test
+    @KnownBug("KB-15")
+    void noMessageWaitsLongWhileTwoMembersFreezeAndAThirdIsSlow() {
+        meetsItsOwnTargets("bare-quorum");
+    }
+
+    @Test
+    @KnownBug("KB-16")
+    void everyPartitionResumesWithinAMinuteOfAPowerCut() {
+        meetsItsOwnTargets("starved-blackout");
+    }
+
+    private static void meetsItsOwnTargets(String name) {
+        Story story = Stories.named(name).orElseThrow();
+        Playback playback = story.play();
+
+        assertThat(story.targets()).map(target -> target.read(playback)).allMatch(Target.Reading::isMet);
+    }
+}
