@@ -9,6 +9,7 @@ Two changes are not as strict as what they replaced.
 **`RecoveryFromARottenDiskTest` had its workload changed.** Its assertions are the same, but its helper now gives every topic a retention of 15 minutes, which turns the new checkpoint after each mebibyte off.
 One case does assume that the rotten message is the last batch, and that assumption became untrue. But its story, which is rot in large messages of a topic with default settings, is still a real one, and this class no longer runs it.
 `anotherMembersBatchesBridgeTheDamage` has its rot in the middle of the log, so the stated reason does not apply to it. It should get the default retention back. `aDamagedFolderReportsWhatItProves` needs a twin with the default retention, which demands the `LOSS` and the intact message.
+Both have been done since. `alsoUnderTheDefaultRetention` makes every demand of the old case, and `alsoIfACheckpointFollowsTheRot` has the old sizes and judges every command.
 
 **`LostBranchTest` is weaker in one case.** `thievesOfRetiredKeysCannotMisstateARecoveryThatNobodyRemembers` demanded that the plan not take the forged account. It now demands that the plan call that recovery unsettled, and that the signer's own folder correct it.
 That is right for a plain `sign`, which refuses. But with `--without-earlier` the plan still takes an account that retired keys have signed, as the protocol's reference says. So the old test was not wrong for that path, and what is left of KB-6 needs a marked test.

@@ -27,7 +27,7 @@ A certificate in the last view before the recovery would have needed no proof of
 
 **What remains.** These are shown as a `LOSS`, and lose their place in the log, although they can be rescued.
 
-- What follows a batch that nobody holds. No fix is possible: offsets have no gaps (P2), and each later batch names the lost one's hash.
+- What follows a batch that nobody holds. No fix is possible: offsets have no gaps (P2), and each later batch names the lost one's hash. That includes what follows [history which every store has lost](bug-ops-1406.md), where only a new kind of trim point could help.
 - The batches before it in the same stored block, if a later header or the certificate has rotted. Nothing then tells them from batches that a liar has made up. Nor are they kept if the table of lengths has rotted, or the block is in cold history, which was not built.
 - The same if the view changed within the block. A certificate names a view, and the true one went with the old certificate. With the block's last view, the new one could outrank a true certificate of a later batch, which the plan would then lose.
   With an earlier view, it could join an honest leader's vote for an abandoned batch to make evidence of two proposals. It could also pass for an ancestor of an abandoned lock that a liar has made the base.

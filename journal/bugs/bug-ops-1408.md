@@ -10,6 +10,10 @@
 
 **Fix.** Only the old folder's own governance log tells where the topic was placed. So `supply` leaves out a topic whose placement an earlier recovery gave up, and `rescue` then saves its messages.
 
-**Limit.** The second plan lists no `LOSS` for it, since the first recovery lost it. A liar can still supply such batches, and the holder must then rescue them with the first recovery's folder.
+**The missing `LOSS`.** After that fix the second plan still showed none, and neither had the first, which did without the only holder. So `enact` told nobody to rescue anything. Only reports and receipts could prove a loss, and the member had reported from an empty folder.
+The same hid a lost branch of a topic that exists, and the damaged partitions of a folder that supplies without having reported.
+A supply now ends with the last certificate of each log that its member's report does not claim. The planner takes it like a receipt, and also lists it if an earlier recovery gave it up.
 
-**Test.** `LostBranchTest#aSecondRecoveryBringsATopicsBatchesBackOnlyIfTheFirstKeptItsCreation`.
+**Cost and limits.** A supply has one more kind of part. A later plan can list a loss again that an earlier one has listed. A liar can still supply a lost topic's batches, and the holder must then rescue them with the first recovery's folder.
+
+**Test.** `LostBranchTest#aSecondRecoveryBringsATopicsBatchesBackOnlyIfTheFirstKeptItsCreation`. For the `LOSS`, `RecoverCommandTest#aSecondRecoveryShowsWhatOnlyAnOldFolderProvesLost` and `RecoveryFromARottenDiskTest#whatIsSoundIsKept`.

@@ -106,6 +106,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         requireComplete(review, roster, signer);
         requireGovernanceCopies(review, roster);
         requireNobodyStrayed(review, roster, signer);
+        requireNoHaltingHole(review, roster);
         if (checksOnly) {
             System.out.println(
                     "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
@@ -153,8 +154,26 @@ final class RecoverSignCommand implements Callable<Integer> {
                 .forEach((receipt, reason) -> System.out.println(
                         SafeText.printable(receipt + " is not known to be kept, because " + reason + ".")));
         review.losses().forEach(loss -> System.out.println(RecoverCommand.describe(loss)));
+        review.scarceHistory().forEach(line -> System.out.println(SafeText.printable(line)));
         System.out.println("Partitions with batches: " + review.partitions() + ". Partitions with a loss: "
-                + review.losses().size() + ".");
+                + review.partitionsWithALoss() + ".");
+    }
+
+    /** Rebuilt nodes could never fetch their way past such a hole, so its partition would take no message again (P8). */
+    private void requireNoHaltingHole(RecoveryReview review, Roster roster) {
+        List<Integer> lacking = review.withHaltingHoles();
+        if (!review.isApproved() && !lacking.stream().map(roster::memberName).allMatch(without::contains)) {
+            String names = SafeText.memberNames(roster, lacking);
+            throw new CommandException(
+                    "Nothing was signed, because rebuilt nodes could not catch up past heights that no reporter can read,"
+                            + " and those partitions would stay halted. These members lack them: " + names
+                            + ". If an object store or a backup with them can be brought back, its member reports again."
+                            + " If not, each of them moves its data folder aside and reports again from an empty one. Once all have,"
+                            + " every member runs `tally recover supply`, these with their old folders in place, or all that"
+                            + " those hold is lost. That plan gives up what follows the hole in its partition, and"
+                            + " `tally recover rescue` saves it. Only to leave those partitions halted until a store"
+                            + " is back, add --without " + names.replace(" ", "") + ". See docs/guides/recovery.md.");
+        }
     }
 
     /** It comes first, since a false account of an earlier recovery makes honest members seem to be at fault. */

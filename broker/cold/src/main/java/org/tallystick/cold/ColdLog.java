@@ -26,6 +26,7 @@ import org.tallystick.storage.archive.BlockStart;
 import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.history.BlockUse;
 import org.tallystick.storage.history.ColdTier;
+import org.tallystick.storage.history.HeightSet;
 
 /** Reads blocks from the segments. Nothing is returned unless this node has sealed it, and it is of its log's branch. Thread-safe. */
 final class ColdLog implements ColdTier {
@@ -175,6 +176,14 @@ final class ColdLog implements ColdTier {
             }
         }
         return low;
+    }
+
+    @Override
+    public HeightSet heightsNamedFrom(int partition, long height) throws IOException {
+        var named = new HeightSet();
+        bucket.namesFrom(partition, height, BackupUpdate.MAX_SEGMENTS)
+                .forEach(name -> named.add(name.afterHeight(), name.lastHeight()));
+        return named;
     }
 
     @Override

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.storage.history.HoleSurvey;
+import org.tallystick.consensus.durable.HeightSpan;
 
 /**
  * After a start, and after each resume point, lists the object store's segments for all that is not on the disk. That shows at once what it has
@@ -16,7 +16,7 @@ record ColdSurvey(ColdParts parts) {
         return parts.store().holeSurvey().seekNextInCold(this::seek);
     }
 
-    private void seek(HoleSurvey.Stretch stretch) throws IOException {
+    private void seek(HeightSpan stretch) throws IOException {
         int partition = stretch.partition();
         long end = stretch.lastHeight();
         for (long reached = stretch.firstHeight() - 1; reached < end; ) {

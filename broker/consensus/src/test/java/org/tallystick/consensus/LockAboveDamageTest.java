@@ -9,6 +9,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,7 @@ class LockAboveDamageTest {
         InvocationHandler answers = (_, method, arguments) -> switch (method.getName()) {
             case "height" -> 2L;
             case "startHeight" -> 0L;
+            case "holes" -> Map.of();
             default -> {
                 if (isStoreAway) {
                     throw DamagedHistoryException.outage("The store is away", new IOException());

@@ -184,6 +184,7 @@ class LostDecisionsTest {
         InvocationHandler answers = (_, method, arguments) -> switch (method.getName()) {
             case "height" -> survivor.height((int) arguments[0]);
             case "startHeight" -> 0L;
+            case "holes" -> Map.of();
             case "salvage" -> Optional.empty();
             case "read" -> {
                 if (damaged.contains((int) arguments[0])) {

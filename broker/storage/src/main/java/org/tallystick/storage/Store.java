@@ -2,6 +2,7 @@ package org.tallystick.storage;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.EncodedRange;
+import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -41,6 +43,7 @@ import org.tallystick.storage.history.HeightSearch;
 import org.tallystick.storage.history.HistoryProofs;
 import org.tallystick.storage.history.HistoryRepair;
 import org.tallystick.storage.history.HistoryScrub;
+import org.tallystick.storage.history.HoleList;
 import org.tallystick.storage.history.HoleSurvey;
 import org.tallystick.storage.history.LocalLog;
 import org.tallystick.storage.history.RangeReader;
@@ -64,6 +67,7 @@ public final class Store implements Journal, History, AutoCloseable {
     private final StoreOptions options;
     private final Consumer<String> notes;
     private final StoreState storeState;
+    private final BlockLocator blocks;
     private final RangeReader rangeReader;
     private final HeightSearch heightSearch;
     private final HistoryProofs historyProofs;
@@ -94,7 +98,7 @@ public final class Store implements Journal, History, AutoCloseable {
         stamp = outcome.stamp();
         storeState = outcome.memory();
         recovered = storeState.recovered();
-        var blocks = new BlockLocator(storeState, outcome.archive());
+        blocks = new BlockLocator(storeState, outcome.archive());
         rangeReader = new RangeReader(blocks);
         heightSearch = new HeightSearch(blocks);
         historyProofs = new HistoryProofs(blocks);
@@ -321,6 +325,11 @@ public final class Store implements Journal, History, AutoCloseable {
     @Override
     public Optional<CertifiedRange> salvage(int partition, long afterHeight) {
         return rangeReader.salvage(partition, afterHeight);
+    }
+
+    @Override
+    public Map<Integer, List<HeightSpan>> holes() {
+        return new HoleList(blocks).find();
     }
 
     @Override

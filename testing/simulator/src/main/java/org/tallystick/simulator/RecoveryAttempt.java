@@ -18,6 +18,7 @@ import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.RecoveryRefusedException;
+import org.tallystick.consensus.recovery.ScarceHistory;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.faults.lies.Dice;
@@ -30,12 +31,14 @@ import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.app.SimulatedApp;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.InvariantViolation;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -50,6 +53,7 @@ final class RecoveryAttempt {
     private final Map<Integer, NodeReport> reports = new TreeMap<>();
     private final Map<Integer, Integer> epochs = new TreeMap<>();
     private final Map<Integer, List<SuppliedRange>> supplied = new TreeMap<>();
+    private final Map<Integer, List<QuorumProof>> ends = new TreeMap<>();
     private final Map<Integer, List<SuppliedRange>> governanceCopies = new TreeMap<>();
     private RecoveryPlanner.@Nullable Outcome outcome;
     private @Nullable ApprovedRecovery approved;
@@ -130,7 +134,9 @@ final class RecoveryAttempt {
         if (groupId == 0) {
             honestReporters().forEach(machine -> supplyGovernance(machine.member()));
         }
-        reports.keySet().forEach(member -> supply(group.member(member)));
+        reports.keySet().stream()
+                .filter(member -> !ends.containsKey(member))
+                .forEach(member -> supply(group.member(member)));
         RecoveryPlanner.Outcome found;
         try {
             found = planWithoutLiarsBranches(held, mayLose);
@@ -260,6 +266,9 @@ final class RecoveryAttempt {
                 }
             }
         }
+        for (QuorumProof end : ends.values().stream().flatMap(List::stream).toList()) {
+            planner.addEnd(end);
+        }
         return planner.plan();
     }
 
@@ -286,6 +295,33 @@ final class RecoveryAttempt {
     /** Operators supply only if the plan lacks something. Here they otherwise always do. */
     void supplyNothing() {
         isSupplied = false;
+    }
+
+    /** What {@code sign} would say of the reports so far. */
+    List<ScarceHistory> scarceHistory() {
+        return plannerWithReports().scarceHistory();
+    }
+
+    /** As {@code sign} asks of members with a hole that nobody can fill. They keep the folders that have reported. */
+    void reportFromEmptyFoldersAndSupplyFromTheOld(List<SimulatedMachine> machines) {
+        List<SimulatedStorage.Backup> old =
+                machines.stream().map(machine -> machine.storage().backUp()).toList();
+        for (SimulatedMachine machine : machines) {
+            machine.storage().loseAll();
+            report(machine);
+        }
+        for (int i = 0; i < machines.size(); i++) {
+            SimulatedMachine machine = machines.get(i);
+            SimulatedStorage.Backup reported = machine.storage().backUp();
+            machine.storage().loseAllSince(old.get(i));
+            supply(machine);
+            ends.put(machine.member(), onStopped(machine, replica -> replica.unreportedEnds(plannerWithReports())));
+            machine.storage().loseAllSince(reported);
+        }
+    }
+
+    List<RecoveryPlan.Loss> losses() {
+        return Objects.requireNonNull(outcome).losses();
     }
 
     private void supply(SimulatedMachine machine) {

@@ -21,6 +21,7 @@ import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.recovery.ScarceHistory;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
@@ -350,13 +351,46 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
 
     /** The three disks that are left are the floor, but their older batches were only in the stores. */
     @Test
-    @KnownBug("OPS-1406")
     void aTopicGoesOnAfterARecoveryThoughEveryStoreHasLostItsOlderMessages() {
-        recover(all.subList(0, 3), all, _ -> all.forEach(this::loseAllButTrimPoints));
+        List<SimulatedMachine> floor = all.subList(0, 3);
+        long head = member(CUSTOMS).height(partition);
+        RecoveryAttempt attempt = report(floor, all, _ -> all.forEach(this::loseAllButTrimPoints));
+        assertThat(attempt.scarceHistory()).anySatisfy(hole -> {
+            assertThat(hole.heights().partition()).isEqualTo(partition);
+            assertThat(hole.holders()).isEmpty();
+            assertThat(hole.lacking()).containsExactly(0, 1, 2);
+            assertThat(hole.halts()).isTrue();
+        });
 
+        attempt.reportFromEmptyFoldersAndSupplyFromTheOld(floor);
+        finish(attempt, all);
+
+        assertThat(attempt.losses()).singleElement().satisfies(loss -> {
+            assertThat(loss.partition()).isEqualTo(partition);
+            assertThat(loss.provenHeight()).isEqualTo(head);
+        });
         publishInTurn(1);
-
         assertThat(member(INSURER).height(partition)).isPositive();
+    }
+
+    /** A quorum is past the hole, so nothing need be given up. */
+    @Test
+    void aHoleThatNobodyCanFillIsShownAlsoWhereItHaltsNothing() {
+        RecoveryAttempt attempt = report(all, all, _ -> all.forEach(this::loseAllButTrimPoints));
+
+        assertThat(attempt.scarceHistory())
+                .anyMatch(hole -> hole.holders().isEmpty())
+                .noneMatch(ScarceHistory::halts);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void historyIsScarceOnlyWhileLiarsCouldBeAllItsHolders(int wholeStores) {
+        RecoveryAttempt attempt =
+                report(all, all, _ -> all.subList(wholeStores, 7).forEach(this::loseAllButTrimPoints));
+
+        assertThat(attempt.scarceHistory()).noneMatch(hole -> hole.holders().isEmpty());
+        assertThat(attempt.scarceHistory().isEmpty()).isEqualTo(wholeStores == 3);
     }
 
     /** Those lack the governance log. */
@@ -451,6 +485,13 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
             List<SimulatedMachine> restored,
             List<SimulatedMachine> takingPart,
             Consumer<RecoveryAttempt> beforeReports) {
+        finish(report(restored, takingPart, beforeReports), takingPart);
+    }
+
+    private RecoveryAttempt report(
+            List<SimulatedMachine> restored,
+            List<SimulatedMachine> takingPart,
+            Consumer<RecoveryAttempt> beforeReports) {
         assertHappened(Milestone.COLD_SEGMENT_EXPIRED);
         // They would send the lost messages again.
         exchange.dismissApps();
@@ -462,6 +503,10 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
         var attempt = new RecoveryAttempt(exchange, 1);
         beforeReports.accept(attempt);
         takingPart.forEach(machine -> reporting.accept(attempt, machine));
+        return attempt;
+    }
+
+    private void finish(RecoveryAttempt attempt, List<SimulatedMachine> takingPart) {
         assertThat(attempt.plan(true)).isTrue();
         takingPart.forEach(attempt::enact);
         attempt.onEnactedEverywhere();

@@ -1,5 +1,7 @@
 package org.tallystick.consensus.durable;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
@@ -32,6 +34,11 @@ public interface History {
     /** Where {@link #read} meets damage that lies further on in a block: what precedes that, with a certificate that may be false. */
     default Optional<SoundStart> soundStart(int partition, long afterHeight) {
         return Optional.empty();
+    }
+
+    /** By partition and in order, the untrimmed heights of which it finds no copy now. It reads no batch, and so finds no rot. */
+    default Map<Integer, List<HeightSpan>> holes() {
+        return Map.of();
     }
 
     /**

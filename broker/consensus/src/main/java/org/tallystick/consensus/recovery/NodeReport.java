@@ -5,6 +5,7 @@ import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
@@ -45,6 +46,7 @@ import org.tallystick.ledger.roster.Roster;
  * @param lastPlaced in group 0, the last placement that its governance log states, or null if there is none
  * @param children in group 0, how many groups follow it directly, by its governance log. This is its bare word
  * @param unreadable the locks of the partitions whose last batches are damaged, and whose claims therefore end earlier
+ * @param holes what it cannot read below its heads, as after the loss of its cold history. This is its bare word too
  * @param approved the signatures of {@code enacted}, if the node has them
  */
 public record NodeReport(
@@ -57,8 +59,11 @@ public record NodeReport(
         @Nullable PlacementProof lastPlaced,
         int children,
         List<QuorumProof> unreadable,
+        List<HeightSpan> holes,
         @Nullable ApprovedRecovery approved)
         implements Encodable {
+    static final int MAX_HOLES_PER_PARTITION = 16;
+
     /**
      * @param head the last certified batch, or null if there is none
      * @param lock the lock with its uncertified batches, or null if there are none. They follow the head, unless damaged ones lie between
@@ -184,6 +189,7 @@ public record NodeReport(
     public NodeReport {
         claims = List.copyOf(claims);
         unreadable = List.copyOf(unreadable);
+        holes = List.copyOf(holes);
         RecoveryPlan.requireNumber(number);
         require(children >= 0 && children <= GroupTree.MAX_CHILDREN, "a report names too many groups");
         for (int i = 1; i < claims.size(); i++) {
@@ -194,7 +200,7 @@ public record NodeReport(
     }
 
     public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
-        this(group, member, number, counter, claims, enacted, null, 0, List.of(), null);
+        this(group, member, number, counter, claims, enacted, null, 0, List.of(), List.of(), null);
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
@@ -220,6 +226,9 @@ public record NodeReport(
                 in.remaining() > Signature.BYTES
                         ? in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, QuorumProof::read)
                         : List.of(),
+                in.remaining() > Signature.BYTES
+                        ? in.list(MAX_HOLES_PER_PARTITION * (Catalog.MAX_HOSTED_PER_GROUP + 1), HeightSpan::read)
+                        : List.of(),
                 in.remaining() > Signature.BYTES ? ApprovedRecovery.read(in) : null);
     }
 
@@ -233,8 +242,8 @@ public record NodeReport(
                 .put(enacted)
                 .optional(lastPlaced)
                 .u8(children);
-        if (!unreadable.isEmpty() || approved != null) {
-            out.list(unreadable);
+        if (!unreadable.isEmpty() || !holes.isEmpty() || approved != null) {
+            out.list(unreadable).list(holes);
         }
         if (approved != null) {
             out.put(approved);

@@ -35,6 +35,7 @@ import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
@@ -222,6 +223,10 @@ public final class RecoveryPlanner {
     /** Those whose certificates stand alone, and so prove their views. */
     private final Map<Integer, List<CertifiedHeader>> rankedReceipts = new TreeMap<>();
 
+    /** The certificates in which the suppliers' logs end. */
+    private final Map<Integer, Set<Leaf>> suppliersEnds = new TreeMap<>();
+
+    private final ScarceHistory.Finder scarce = new ScarceHistory.Finder();
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
     private int children;
@@ -276,6 +281,7 @@ public final class RecoveryPlanner {
         unreadable.forEach(leaf -> receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher));
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         earlier.add(report);
+        scarce.add(report);
         children = Math.max(children, report.children());
         verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
@@ -304,6 +310,19 @@ public final class RecoveryPlanner {
     public long floorHeight(int partition) {
         CertifiedHeader floor = floorOf(holdings.getOrDefault(partition, List.of()));
         return floor == null ? 0 : floor.header().height();
+    }
+
+    /** What the plan keeps although too few reporters can serve it. */
+    public List<ScarceHistory> scarceHistory() {
+        return scarce.below(this::floorHeight, roster.group(group));
+    }
+
+    /** True if that member's report proves this very head. */
+    boolean isClaimedBy(int member, ChainHead head) {
+        return holdings.getOrDefault(head.partition(), List.of()).stream()
+                .filter(holding -> holding.member == member)
+                .flatMap(holding -> Stream.ofNullable(holding.claim.head()))
+                .anyMatch(claimed -> claimed.header().hash().equals(head.hash()));
     }
 
     /** True if a recovery that the floor descends from has given up what the governance log had there in the views of {@code since}. */
@@ -451,6 +470,20 @@ public final class RecoveryPlanner {
         }
     }
 
+    /** Takes the proof in which a supplier's log ends. Like a receipt it has no batches, and can only show a loss. */
+    public void addEnd(QuorumProof end) throws InvalidProofException {
+        verifier.verifyQuorum(group, end);
+        if (NodeReport.Claim.hasAnHonestVote(end, verifier, group)) {
+            Leaf leaf = end.leaf();
+            receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher);
+            if (end.phase() == Phase.ATTEST) {
+                suppliersEnds
+                        .computeIfAbsent(leaf.partition(), _ -> new HashSet<>())
+                        .add(leaf);
+            }
+        }
+    }
+
     /** Takes the governance height that a verified receipt of any group names. It can only show a loss. */
     public void addNamedGovernance(long height) {
         governanceInReceipts = Math.max(governanceInReceipts, height);
@@ -524,6 +557,7 @@ public final class RecoveryPlanner {
         EarlierRecoveries.Line line = earlier.behind(bases, seams);
         var kept = new RecoveryBases(number, bases, line.stated(), lostHeight, roster.keyEpoch(group));
         requireNoLostHeadPassesAsKept(kept);
+        addLostBranches(kept, losses);
         var plan = new RecoveryPlan(
                 group,
                 number,
@@ -538,6 +572,19 @@ public final class RecoveryPlanner {
         strayed.addAll(strayedFrom(kept));
         return new Outcome(
                 plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept), line.unsettled(), line.unknown());
+    }
+
+    /** A branch that an earlier recovery gave up ranks below the base. If that did without its holder, no plan has shown the loss yet. */
+    private void addLostBranches(RecoveryBases kept, List<RecoveryPlan.Loss> losses) {
+        var unlisted = new TreeMap<>(suppliersEnds);
+        losses.forEach(loss -> unlisted.remove(loss.partition()));
+        unlisted.forEach((partition, ends) -> ends.stream()
+                .filter(kept::givesUp)
+                .mapToLong(Leaf::height)
+                .max()
+                .ifPresent(height -> losses.add(
+                        new RecoveryPlan.Loss(partition, kept.of(partition).height(), height))));
+        losses.sort(Comparator.comparingInt(RecoveryPlan.Loss::partition));
     }
 
     private void closeGapsAtFloor(List<Holding> all) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Anchors;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -161,6 +162,9 @@ public final class StoppedReplica {
                 .flatMap(stored -> Stream.ofNullable(stored.lock()))
                 .forEach(lock -> unreadable.putIfAbsent(lock.leaf().partition(), lock));
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
+        List<HeightSpan> holes = history.holes().values().stream()
+                .flatMap(ofOne -> ScarceHistory.fewOf(ofOne).stream())
+                .toList();
         journal.appendAndSync(List.of(status.withReport(number, reportCounter)));
         return new NodeReport(
                         seat.groupId(),
@@ -174,6 +178,7 @@ public final class StoppedReplica {
                                 ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance))
                                 : 0,
                         List.copyOf(unreadable.values()),
+                        holes,
                         status.approved())
                 .signedBy(nodeKey, seat.roster().exchange());
     }
@@ -296,6 +301,24 @@ public final class StoppedReplica {
                 }
             }
         });
+    }
+
+    /**
+     * How far each log has come, where its member's report does not show that. A folder may supply without having reported, and what it leaves out or
+     * cannot read must still show as a loss.
+     */
+    public List<QuorumProof> unreportedEnds(RecoveryPlanner reports) {
+        var ends = new ArrayList<>(stranded.values());
+        for (RecoveredPartition stored : partitions) {
+            ChainHead head = headOf(stored);
+            if (head.height() > 0 && !reports.isClaimedBy(seat.member(), head)) {
+                CertifiedHeader last = lastIntactUpTo(head.partition(), head.height(), _ -> {});
+                boolean isIntact = last != null && last.header().height() == head.height();
+                Stream.ofNullable(last).forEach(proof -> ends.add(proof.certificate()));
+                Stream.ofNullable(isIntact ? null : stored.lock()).forEach(ends::add);
+            }
+        }
+        return ends.stream().map(QuorumProof::bare).toList();
     }
 
     private void supplyOne(

@@ -21,6 +21,7 @@ import org.tallystick.config.ConfigException;
 import org.tallystick.config.RosterFile;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EnvelopeSigner;
+import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -36,6 +37,7 @@ import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
@@ -124,6 +126,7 @@ public final class NodeRecovery {
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
+            noteHoles(signed.report());
             requireNoDamage(
                     replica,
                     "This node's history is damaged, so " + reportFile() + " claims only what is intact.",
@@ -140,6 +143,15 @@ public final class NodeRecovery {
                     signed.report().claims().size(),
                     seat.roster().epoch());
         });
+    }
+
+    private void noteHoles(NodeReport report) {
+        long partitions =
+                report.holes().stream().map(HeightSpan::partition).distinct().count();
+        if (partitions > 0) {
+            notes.accept("The report says that this node cannot read some of its older history. Partitions concerned: "
+                    + partitions + ". If its object store can be brought back, do that, and report again.");
+        }
     }
 
     /**
@@ -168,6 +180,7 @@ public final class NodeRecovery {
                         RecoveryFolder.Kind.governanceIn(seat.groupId()),
                         number,
                         (out, _) -> replica.supplyGovernance(out),
+                        List.of(),
                         List.of(),
                         anew);
             }
@@ -209,6 +222,7 @@ public final class NodeRecovery {
                         }
                     },
                     besideReceipts,
+                    replica.unreportedEnds(planner),
                     anew);
         });
     }
@@ -233,6 +247,7 @@ public final class NodeRecovery {
             int number,
             BiConsumer<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
             List<CertifiedHeader> headers,
+            List<QuorumProof> ends,
             Reattestation anew)
             throws IOException {
         Path file = new SupplyFile(folder, seat.member(), kind)
@@ -249,6 +264,7 @@ public final class NodeRecovery {
                             return replica.damage().isEmpty();
                         },
                         headers,
+                        ends,
                         anew);
         anew.ownRequests().stream()
                 .map(request -> request.batch().header())

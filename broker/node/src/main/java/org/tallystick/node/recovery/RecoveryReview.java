@@ -11,16 +11,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ConfigException;
+import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.ScarceHistory;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 
@@ -30,6 +34,7 @@ public final class RecoveryReview {
     private final int signer;
     private final RecoveryFolder folder;
     private final RecoveryPlanner.Outcome outcome;
+    private final List<ScarceHistory> scarce;
     private final Map<Integer, String> shortcomings = new TreeMap<>();
     private final Map<Path, String> receiptsLeftOut = new TreeMap<>();
     private final Map<Path, String> receiptsInDoubt = new TreeMap<>();
@@ -99,6 +104,7 @@ public final class RecoveryReview {
         } catch (InvalidProofException e) {
             throw new ConfigException("Nothing was signed, because " + e.getMessage() + ".", e);
         }
+        scarce = planner.scarceHistory();
         approved = vouched != null && outcome.plan().keepsTheSameAs(vouched.plan()) ? vouched.plan() : null;
         // Keys that are retired count for that one plan alone.
         if (vouched != null && then.epoch() < roster.epoch() && approved == null) {
@@ -180,6 +186,7 @@ public final class RecoveryReview {
         for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
             var file = new SupplyFile(folder, member, RecoveryFolder.Kind.BATCHES);
             addSupplied(member, file).ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
+            addEnds(member, file);
             if (file.isSignedFor(own.number(), then, own.group())) {
                 suppliers.add(member);
                 if (!file.isWhole()) {
@@ -187,6 +194,16 @@ public final class RecoveryReview {
                     badSupplies.put(member, " (its history is damaged)");
                 }
             }
+        }
+    }
+
+    private void addEnds(int member, SupplyFile file) throws IOException {
+        try {
+            for (QuorumProof end : file.ends()) {
+                planner.addEnd(end);
+            }
+        } catch (InvalidProofException e) {
+            badSupplies.putIfAbsent(member, " (" + e.getMessage() + ")");
         }
     }
 
@@ -265,6 +282,44 @@ public final class RecoveryReview {
     /** All of them, where the plan may list only the first. */
     public List<RecoveryPlan.Loss> losses() {
         return outcome.losses();
+    }
+
+    /** A line for each span of heights that the plan keeps, although too few reporters can serve it. */
+    public List<String> scarceHistory() {
+        return scarce.stream().map(this::describe).toList();
+    }
+
+    private String describe(ScarceHistory history) {
+        HeightSpan span = history.heights();
+        String what = "heights " + span.firstHeight() + " to " + span.lastHeight();
+        String where = " in partition ID " + span.partition();
+        return history.holders().isEmpty()
+                ? "LOSS  no reporter can read " + what + ", unless an object store or a backup brings them back,"
+                        + where
+                : "Only the word of "
+                        + history.holders().stream().map(roster::memberName).toList() + " shows that " + what + where
+                        + " are not lost.";
+    }
+
+    /** Those in which the plan gives batches up, or keeps some that no reporter can read. */
+    public long partitionsWithALoss() {
+        return Stream.concat(
+                        losses().stream().map(RecoveryPlan.Loss::partition),
+                        scarce.stream()
+                                .filter(history -> history.holders().isEmpty())
+                                .map(history -> history.heights().partition()))
+                .distinct()
+                .count();
+    }
+
+    /** The members whose logs have a hole that would keep its partition halted. */
+    public List<Integer> withHaltingHoles() {
+        return scarce.stream()
+                .filter(ScarceHistory::halts)
+                .flatMap(history -> history.lacking().stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** The members whose nodes are on a branch that an earlier recovery gave up. */

@@ -31,7 +31,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.journal.AppNumbers;
 
 /**
- * What one node supplies: its last recovery, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then its requests and votes for new certificates, then its signature. Ranges and
+ * What one node supplies: its last recovery, then ranges of batches, then those beyond a gap, which only other suppliers use, then the headers that it holds at the heights of receipts, then the proofs in which its logs end, then its requests and votes for new certificates, then its signature. Ranges and
  * headers prove themselves. Only the signature shows that whoever passed the file on has taken nothing out. Files from before level 3
  * have ranges alone.
  */
@@ -44,6 +44,7 @@ final class SupplyFile {
     private static final int APP = 6;
     private static final int REQUEST = 7;
     private static final int VOTE = 8;
+    private static final int END = 9;
 
     /** @param isWhole false if damage kept the node from supplying all that it should */
     private record Ending(boolean isWhole, Signature signature) {}
@@ -73,6 +74,7 @@ final class SupplyFile {
             List<AppNumbers.App> apps,
             BiPredicate<Consumer<SuppliedRange>, Consumer<SuppliedRange>> ranges,
             List<CertifiedHeader> headers,
+            List<QuorumProof> ends,
             Reattestation anew)
             throws IOException {
         return folder.write(member, kind, parts -> {
@@ -88,6 +90,7 @@ final class SupplyFile {
                     hashed::accept,
                     range -> hashed.accept(out -> out.u8(STRANDED).put(range)));
             headers.forEach(header -> hashed.accept(out -> out.u8(HEADER).put(header)));
+            ends.forEach(end -> hashed.accept(out -> out.u8(END).put(end)));
             anew.ownRequests()
                     .forEach(request -> hashed.accept(out -> out.u8(REQUEST).put(request)));
             anew.ownVotes().forEach(vote -> hashed.accept(out -> out.u8(VOTE).put(vote)));
@@ -104,6 +107,11 @@ final class SupplyFile {
     /** Those that its node's journal knows by number, not yet verified. Another node's rot may have taken its only record of one. */
     List<AppNumbers.App> apps(int members) throws IOException {
         return partsOfKind(APP, AppNumbers.App::read, members * AppNumbers.MAX_PER_MEMBER);
+    }
+
+    /** Not yet verified. A partition has three at most: its last intact certificate, its lock, and what lies beyond a gap. */
+    List<QuorumProof> ends() throws IOException {
+        return partsOfKind(END, QuorumProof::read, 3 * (Catalog.MAX_HOSTED_PER_GROUP + 1));
     }
 
     /** A member has one request at most for each partition, and one vote for each request. */
@@ -147,7 +155,7 @@ final class SupplyFile {
                 headers.accept(afterFirstByte(part, CertifiedHeader::read));
             } else if (part[0] == STRANDED) {
                 stranded.accept(afterFirstByte(part, SuppliedRange::read));
-            } else if (part[0] < RECOVERY || part[0] > VOTE) {
+            } else if (part[0] < RECOVERY || part[0] > END) {
                 SuppliedRange next = ByteReader.decode(part, SuppliedRange::read);
                 ranges.accept(next);
                 lastHeight = next.range().last().height();

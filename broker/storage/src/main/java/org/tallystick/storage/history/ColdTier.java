@@ -15,6 +15,9 @@ public interface ColdTier {
     /** The greatest height between these two at which one of its blocks is known to end, or else {@code above}. */
     long lastEndBetween(int partition, long above, long below) throws IOException;
 
+    /** The heights that its objects' names claim, from that one on. */
+    HeightSet heightsNamedFrom(int partition, long height) throws IOException;
+
     /** False if such a topic's batches expire before they would leave the disk. */
     boolean takes(Retention retention);
 

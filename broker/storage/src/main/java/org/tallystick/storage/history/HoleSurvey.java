@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.storage.archive.Block;
 
@@ -22,16 +23,14 @@ public final class HoleSurvey {
     private final Queue<Height> left = new ArrayDeque<>();
 
     /** Each stretch that cold history should hold. The count includes those that are being sought. */
-    private final Queue<Stretch> cold = new ConcurrentLinkedQueue<>();
+    private final Queue<HeightSpan> cold = new ConcurrentLinkedQueue<>();
 
     private final AtomicInteger unsought = new AtomicInteger();
     private long reached;
 
-    public record Stretch(int partition, long firstHeight, long lastHeight) {}
-
     /** Lists as damage what cold history lacks of it. */
     public interface Search {
-        void seek(Stretch stretch) throws IOException;
+        void seek(HeightSpan stretch) throws IOException;
     }
 
     public HoleSurvey(BlockLocator blocks) {
@@ -69,7 +68,7 @@ public final class HoleSurvey {
 
     /** Returns false if nothing waits. What could not be sought waits again. Any thread may call this. */
     public boolean seekNextInCold(Search search) throws IOException {
-        Stretch next = cold.poll();
+        HeightSpan next = cold.poll();
         if (next != null) {
             try {
                 search.seek(next);
@@ -93,7 +92,7 @@ public final class HoleSurvey {
         }
         long end = Math.max(height, blocks.nextOnDisk(partition, height) - 1);
         unsought.incrementAndGet();
-        cold.add(new Stretch(partition, height, end));
+        cold.add(new HeightSpan(partition, height, end));
         return end;
     }
 

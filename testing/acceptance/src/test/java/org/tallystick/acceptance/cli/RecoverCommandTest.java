@@ -31,6 +31,8 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.config.CharterFile;
+import org.tallystick.consensus.durable.HeightSpan;
+import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.wire.Standing;
@@ -278,6 +280,78 @@ class RecoverCommandTest {
 
         publish("fourth").succeeded();
         assertThat(read(" --only-member " + nameOf(6))).containsExactly("first", "second", "third", "fourth");
+    }
+
+    /** OPS-1408. The first recovery did without the only holders, and so could show no loss. */
+    @Test
+    void aSecondRecoveryShowsWhatOnlyAnOldFolderProvesLost() throws Exception {
+        int holder = 6;
+        backUp(FIVE);
+        publish("doomed").succeeded();
+        var _ = createAndPublishTo("sandbox");
+        tally("subscribe releases --from-beginning --max 2 --only-member " + nameOf(holder))
+                .succeeded();
+        tally("subscribe sandbox --from-beginning --max 1 --only-member " + nameOf(holder))
+                .succeeded();
+        LAST_TWO.forEach(member -> exchange.node(member).stop());
+        restore(FIVE);
+        report(1, FIVE);
+        FIVE.forEach(member ->
+                assertThat(sign(member, without(LAST_TWO)).succeeded().out()).doesNotContain("LOSS"));
+        enactAndStart(FIVE);
+        publish("second").succeeded();
+        publish("third").succeeded();
+        record().succeeded();
+        FIVE.forEach(member -> tally("subscribe releases --from-beginning --max 3 --only-member " + nameOf(member))
+                .succeeded());
+        exchange.killAll();
+        Files.move(folder.resolve("recovery"), folder.resolve("recovery-1"));
+
+        Path old = Files.move(dataOf(holder), folder.resolve("old"));
+        exchange.node(5).wipe();
+        report(2, ALL);
+        FIVE.forEach(member -> onNode("supply", member).succeeded());
+        assertThat(sign(0, " --check").succeeded().out()).doesNotContain("LOSS");
+        Files.move(dataOf(holder), folder.resolve("empty"));
+        Files.move(old, dataOf(holder));
+        onNode("supply", holder).succeeded();
+
+        FIVE.forEach(member -> assertThat(sign(member, "").succeeded().out())
+                .containsPattern("LOSS .* partition ID 1\n")
+                .containsPattern("LOSS  kept to height 0, .* partition ID 2\n"));
+        assertThat(onNode("enact", 0).succeeded().out()).contains("tally recover rescue");
+        onNode("rescue --out lost.jsonl", holder).succeeded();
+        assertThat(Files.readString(folder.resolve("lost.jsonl"))).contains("doomed", "note");
+    }
+
+    /** OPS-1406. The simulator's stories have real holes. */
+    @Test
+    void noPlanIsSignedUnawaresThatKeepsWhatNobodyCanRead() throws IOException {
+        THREE.forEach(member -> tally("subscribe releases --from-beginning --max 1 --only-member " + nameOf(member))
+                .succeeded());
+        exchange.killAll();
+        ALL.subList(3, 7).forEach(member -> exchange.node(member).wipe());
+        report(1, ALL);
+        ALL.forEach(member -> onNode("supply", member).succeeded());
+
+        stateAHoleIn(0);
+        stateAHoleIn(1);
+        assertThat(sign(0, " --check").succeeded().out())
+                .contains("Only the word of [" + nameOf(2) + "] shows that heights 1 to 1", "with a loss: 0");
+        stateAHoleIn(2);
+
+        sign(0, "").failedSaying("would stay halted", without(THREE).strip());
+        sign(3, without(List.of(0, 1))).failedSaying("would stay halted");
+        assertThat(sign(0, without(THREE)).succeeded().out())
+                .contains("LOSS  no reporter can read heights 1 to 1", "with a loss: 1");
+    }
+
+    private void stateAHoleIn(int member) throws IOException {
+        var file = new ReportFile(folder.resolve("recovery"), exchange.folder(), member);
+        NodeReport real = file.read();
+        List<HeightSpan> holes = List.of(new HeightSpan(1, 1, 1));
+        file.write(new NodeReport(
+                0, member, 1, real.counter(), real.claims(), real.enacted(), null, 0, List.of(), holes, null));
     }
 
     /** All report from empty folders, and the first member's supply comes first without its recovery, as a liar's might. */

@@ -18,11 +18,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Store;
 
 /** Three members of four lose their disks. On the fourth, one block of the first topic has rotted, and the second topic is sound. */
 @Tag("split")
@@ -82,7 +84,7 @@ class RecoveryFromARottenDiskTest {
         Files.move(old, data);
         onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:", "copy without index/", "Never delete");
 
-        WIPED.forEach(member -> sign(member).succeeded());
+        WIPED.forEach(member -> assertThat(sign(member).succeeded().out()).containsPattern("LOSS .* partition ID 1\n"));
         resume(WIPED);
         assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines())
                 .containsExactly("message of sound");
@@ -95,17 +97,41 @@ class RecoveryFromARottenDiskTest {
         rotTheSecondOfTwoLargeMessages();
 
         onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
-        assertThatOnlyTheRottenMessageIsLost(ALL, "");
+        assertThatOnlyTheRottenMessageIsLost(false);
     }
 
-    /** Here their size brings a checkpoint. If that has a sound block of its own, the report claims it, so its member must be named. */
+    /** Each of these has a block of its own, and together they are too small to bring a checkpoint. */
     @Test
     void alsoUnderTheDefaultRetention() throws IOException {
+        paddingBytes = 300_000;
         rotTheSecondOfTwoLargeMessages();
 
-        var _ = onNode("report --number 1", SURVIVOR);
-        assertThatOnlyTheRottenMessageIsLost(
-                WIPED, " --without " + exchange.roster().memberName(SURVIVOR));
+        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged");
+        assertThatOnlyTheRottenMessageIsLost(false);
+    }
+
+    /** The checkpoint that these bring may share the rotten block. If not, the report claims it, so its member must be named. */
+    @Test
+    void alsoIfACheckpointFollowsTheRot() throws IOException {
+        rotTheSecondOfTwoLargeMessages();
+        boolean isHeadIntact = isSurvivorsHeadIntact();
+
+        Result report = onNode("report --number 1", SURVIVOR);
+        if (isHeadIntact) {
+            report.succeeded();
+        } else {
+            report.failedSaying("history is damaged");
+        }
+        assertThatOnlyTheRottenMessageIsLost(isHeadIntact);
+    }
+
+    private boolean isSurvivorsHeadIntact() {
+        NodeConfig config = NodeConfig.read(exchange.folder().configFile(SURVIVOR));
+        try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
+            return store.readBatch(1, store.height(1)).isPresent();
+        } catch (DamagedHistoryException rotten) {
+            return false;
+        }
     }
 
     private void rotTheSecondOfTwoLargeMessages() throws IOException {
@@ -116,11 +142,15 @@ class RecoveryFromARottenDiskTest {
         rot(exchange.folder().dataFolder(SURVIVOR), "rotten message");
     }
 
-    private void assertThatOnlyTheRottenMessageIsLost(List<Integer> signers, String options) {
+    private void assertThatOnlyTheRottenMessageIsLost(boolean mustBeNamed) {
         WIPED.forEach(member -> onNode("report --number 1", member).succeeded());
         sign(0).failedSaying("`tally recover supply`");
         onNode("supply", SURVIVOR).failedSaying("is incomplete");
-        signers.forEach(member ->
+        String options = mustBeNamed ? " --without " + exchange.roster().memberName(SURVIVOR) : "";
+        if (mustBeNamed) {
+            sign(0).failedSaying("its history is damaged", options.strip());
+        }
+        ALL.forEach(member ->
                 assertThat(sign(member, options).succeeded().out()).containsPattern("LOSS .* partition ID 1\n"));
         resume(WIPED);
 

@@ -1,24 +1,20 @@
 package org.tallystick.acceptance.cli;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.consensus.recovery.NodeReport;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
@@ -117,31 +113,13 @@ class RecoverySignKnowsOfAddedGroupsTest {
 
     /** Puts in the report of a node that has no governance log, and knows of other groups. Returns true if it holds the topic. */
     private static boolean loseGovernance(SmallExchange exchange, int member, boolean mayHold) throws IOException {
-        Roster roster = exchange.files.roster();
-        Path file = exchange.folder.resolve("recovery").resolve(roster.memberName(member) + ".report");
-        byte[] bytes = Files.readAllBytes(file);
-        int firstLine = "tallystick-recovery-report-1\n".length();
-        NodeReport real = ByteReader.decode(
-                        Arrays.copyOfRange(bytes, firstLine + Integer.BYTES, bytes.length),
-                        NodeReport.WithSignature::read)
-                .report();
+        var file = new ReportFile(exchange.folder.resolve("recovery"), exchange.files, member);
+        NodeReport real = file.read();
         List<NodeReport.Claim> claims = real.claims().stream()
                 .filter(claim -> mayHold && claim.partition() != Catalog.GOVERNANCE_PARTITION)
                 .toList();
-        byte[] told = new NodeReport(0, member, 1, real.counter(), claims, real.enacted(), null, 1, List.of(), null)
-                .signedBy(
-                        NodeConfig.read(exchange.files.configFile(member))
-                                .keys()
-                                .signing(),
-                        roster.exchange())
-                .encode();
-        Files.write(
-                file,
-                ByteBuffer.allocate(firstLine + Integer.BYTES + told.length)
-                        .put(bytes, 0, firstLine)
-                        .putInt(told.length)
-                        .put(told)
-                        .array());
+        file.write(new NodeReport(
+                0, member, 1, real.counter(), claims, real.enacted(), null, 1, List.of(), List.of(), null));
         return !claims.isEmpty();
     }
 }
