@@ -124,6 +124,21 @@ class HedgingTest {
         assertThat(app.changes).isEmpty();
     }
 
+    /** Hedges in the quicker one seem to win now and then. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_450, 1_600})
+    void hedgesThatFailToConfirmAWinDoNotAddUpToAMove(int slowerMillis) {
+        warmUp();
+        exchange.orderingMillis = partition -> partition == FIRST_ID ? 600 : slowerMillis;
+        for (int i = 0; i < 60; i++) {
+            publisher.send(text("trade").withPartition(i % 2));
+            exchange.runFor(200);
+        }
+
+        assertThat(state().hedges()).isGreaterThan(3);
+        assertThat(app.changes).isEmpty();
+    }
+
     @Test
     void aHomeThatCensorsButAcknowledgesLosesAfterTwoMessages() {
         warmUp();
