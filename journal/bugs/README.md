@@ -636,6 +636,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-801](bug-gw-801.md) | GW-801: a group of nodes that was down held up a plain Java producer in the others |
 | [bug-ci-1401](bug-ci-1401.md) | CI-1401: a Java producer stayed with a frozen holder while a third gateway was down |
 | [bug-ci-1601](bug-ci-1601.md) | CI-1601: `tally cache` took minutes on a busy machine |
+| [bug-ci-1602](bug-ci-1602.md) | CI-1602: no test caught one of the planted bugs |
 | [bug-gw-903](bug-gw-903.md) | GW-903: a Kafka client did not go on while the holding gateway was cut off |
 | [bug-core-802](bug-core-802.md) | An empty node could still be fed a lost branch, because it counted itself (CORE-802) |
 | [bug-core-801](bug-core-801.md) | CORE-801: After one change of an authority key, a second recovery passes off lost messages as kept |
@@ -790,5 +791,6 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-lib-1651](bug-lib-1651.md) | LIB-1651: a second `resume` that failed freed a running reader's name |
 | [bug-client-1401](bug-client-1401.md) | CLIENT-1401: an app that is revoked around a recovery never learns it (open) |
 | [bug-ops-1503](bug-ops-1503.md) | OPS-1503: the promise check's `rolling` could not pass |
+| [bug-ops-1601](bug-ops-1601.md) | OPS-1601: a shorter retention of the registers made running groups lose their positions |
 | [bug-lib-1201](bug-lib-1201.md) | LIB-1201: after a recovery, an app that reaches only its home could not create an encrypted topic |
 | [bug-gw-1202](bug-gw-1202.md) | GW-1202: a refused Streams job leaked its secrets once it was restarted |

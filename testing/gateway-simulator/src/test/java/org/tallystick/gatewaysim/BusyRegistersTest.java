@@ -19,9 +19,10 @@ import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.SetLimit;
-import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.world.World;
@@ -63,19 +64,20 @@ class BusyRegistersTest extends GatewayStory {
     }
 
     private SimulatedGateway startWithLittleRoom() {
+        String member = simulation.profile.roster().memberName(0);
+        var retention = new Retention(RETENTION.toMillis(), Retention.UNLIMITED);
+        exchange.startAll();
+        enact(new CreateTopic(Register.topicOf(member), 8, retention).ownedBy(member));
         SimulatedGateway gateway = startGateway(0);
         createTopic(gateway, 1, Duration.ofDays(1));
-        var enacted = new CompletableFuture<Void>();
-        exchange.enact(
-                0,
-                List.of(
-                        new SetLimit(Limit.RETAINED_BYTES, "", 64L * Limits.MIB),
-                        new SetRetention(
-                                Register.topicOf(simulation.profile.roster().memberName(0)),
-                                new Retention(RETENTION.toMillis(), Retention.UNLIMITED))),
-                () -> enacted.complete(null));
-        exchange.runUntil(enacted::isDone);
+        enact(new SetLimit(Limit.RETAINED_BYTES, "", 64L * Limits.MIB));
         return gateway;
+    }
+
+    private void enact(Change change) {
+        var enacted = new CompletableFuture<Void>();
+        exchange.enact(0, List.of(change), () -> enacted.complete(null));
+        exchange.runUntil(enacted::isDone);
     }
 
     /** Returns how often it has run. No step may wait for long. */

@@ -3,6 +3,7 @@ package org.tallystick.ledger.governance;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Names;
 
@@ -27,6 +28,11 @@ public record SetRetention(String topic, Retention retention) implements Change 
     @Override
     public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withTopic(topic, found -> {
+            if (catalog.level() >= FormatLevel.THIRD && letsRegistersInUseExpire(found)) {
+                return ChangeEffect.impossible("running apps would lose what they keep in '" + topic
+                        + "'. Keep it for at least " + Amounts.of(TopicCreationRules.shortestFor(found))
+                        + ", and give a limit by size that least age");
+            }
             boolean isOwnAffair = !found.isCommon()
                     && retention.isAtLeast(found.retention())
                     && retention.millis() <= catalog.rules().limit(Limit.RETENTION, found.owner());
@@ -35,6 +41,13 @@ public record SetRetention(String topic, Retention retention) implements Change 
                     List.of(new Difference(subject(), Amounts.of(found.retention()), Amounts.of(retention))),
                     () -> catalog.change(topic, latest -> latest.with(retention)));
         });
+    }
+
+    private boolean letsRegistersInUseExpire(Topic found) {
+        long keptMillis = retention.bytes() == Retention.UNLIMITED ? retention.millis() : retention.leastMillis();
+        return TopicCreationRules.holdsRegisters(found)
+                && !retention.isAtLeast(found.retention())
+                && keptMillis < TopicCreationRules.shortestFor(found).millis();
     }
 
     static SetRetention read(ByteReader in) {

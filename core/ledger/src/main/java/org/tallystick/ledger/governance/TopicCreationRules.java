@@ -25,6 +25,10 @@ public final class TopicCreationRules {
     private static final Retention BRIEF_RETENTION =
             new Retention(Duration.ofMinutes(30).toMillis(), Retention.UNLIMITED);
 
+    /** A running app writes its registers again about once a day, and may learn of a new retention only then. */
+    private static final Retention OUTLASTS_A_RENEWAL =
+            new Retention(Duration.ofDays(2).toMillis(), Retention.UNLIMITED);
+
     private TopicCreationRules() {}
 
     /** The topic in which a member's apps keep their registers. No other member can create it, even before that one has joined. */
@@ -62,6 +66,11 @@ public final class TopicCreationRules {
     /** Whether the topic is one of those two. */
     public static boolean holdsRegisters(Topic topic) {
         return topic.name().endsWith(REGISTERS) || topic.name().endsWith(BRIEF_REGISTERS);
+    }
+
+    /** How far the retention of such a topic can be shortened, without its registers expiring under the apps that use them. */
+    static Retention shortestFor(Topic registers) {
+        return registers.name().endsWith(BRIEF_REGISTERS) ? BRIEF_RETENTION : OUTLASTS_A_RENEWAL;
     }
 
     /** The member in whose namespace a name lies: the one with the longest name that is followed there by a dot. */

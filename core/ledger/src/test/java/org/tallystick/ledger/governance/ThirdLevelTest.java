@@ -2,6 +2,7 @@ package org.tallystick.ledger.governance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -132,6 +133,34 @@ class ThirdLevelTest {
         assertThat(hasEffect(new CreateTopic(TopicCreationRules.registersOf("member0"), 8, Retention.SHORTEST)
                         .ownedBy("member0")))
                 .isEqualTo(!isMended);
+    }
+
+    /** OPS-1601. A size of 0 is no limit. */
+    @ParameterizedTest
+    @CsvSource({
+        "registers, P2D, 0, PT0S, true",
+        "registers, PT12H, 0, PT0S, false",
+        "registers, P30D, 1048576, PT0S, false",
+        "registers, P30D, 1048576, PT12H, false",
+        "registers, P30D, 1048576, P2D, true",
+        "brief-registers, PT1H, 0, PT0S, true",
+        "brief-registers, PT1M, 0, PT0S, false",
+        "orders, PT1M, 0, PT0S, true"
+    })
+    void noNewRetentionLetsRegistersExpireUnderRunningApps(
+            String name, Duration age, long size, Duration leastAge, boolean isSafe) {
+        String topic = "member0." + name;
+        assertThat(hasEffect(TopicCreationRules.forRegisters(topic, "member0"))).isTrue();
+        var retention = new Retention(age.toMillis(), size == 0 ? Retention.UNLIMITED : size, leastAge.toMillis());
+
+        String objection = MotionEffect.of(List.of(new SetRetention(topic, retention)), log.catalog)
+                .objection();
+
+        if (isSafe || !isMended) {
+            assertThat(objection).isNull();
+        } else {
+            assertThat(objection).contains("running apps would lose what they keep in '" + topic);
+        }
     }
 
     private boolean hasEffect(Encodable command) {
