@@ -15,4 +15,6 @@ In 58000165 no clock stepped, but the clocks were apart. The predecessor's start
 
 **An attempt that failed.** A process that had never been acknowledged yielded to nobody. The marked test passed, and [LIB-206](bug-lib-206.md) and [CORE-1401](bug-core-1401.md) came back: a replaced process was logged after its successor, which is worse than a stop.
 
+**A count of starts was weighed, and not built.** Each start of a named publisher could raise a number in a register, which would order the starts without clocks. But a register is itself written by a named publisher, whose restarts would need the same. It would also take a publisher ID for each name, and make publishing wait while the registers are full or their nodes are down.
+
 **Tests.** `RestartTest#aPredecessorThatWasOvertakenAfterAllClocksSteppedBackNeverBecomesASuccessor` fails without the fix. The next test there is marked for what is left.

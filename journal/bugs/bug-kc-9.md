@@ -37,9 +37,27 @@ It was not kept, for these reasons.
 - The announcement took 1,231 bytes for one revoked name, 8,367 for nine and 78,159 for a hundred, where a record may have 8 KiB. It must leave out all of them each time, since one thief may have two profiles. Subset differences would be shorter, with larger profiles.
 - It did nothing for an unlisted app, nor for one of the owner's, which can derive the topic's later keys from the secret that it has.
 
-**Why existing profiles cannot be helped.** An app that has never connected must be able to read from any one member, with nobody else at hand. Nothing in the log can then depend on its own keys, and its only other secret is one that the revoked app has too. So whatever opens a message for the one opens it for the other.
-A fix must give up old profiles, or reading from any one member. In the latter case each member's own node could hand the keys to its apps.
+**A third attempt, which needs neither new profiles nor the owners.** It was built in the governance log's replay and the client's keys, and run against scripted nodes. It had two new records.
 
-To spare the owners, the revoking member could hand out the topic's next key itself. But nobody can check what was wrapped for others, so a lying reader could make honest publishers' messages unreadable. Each publishing member would need keys of its own, which has not been built.
+- The revoking member logged a new secret, wrapped for each credential that stays in its `issued-credentials.txt`. That file has only signing keys, so each was mapped to its X25519 twin. The first secret was part of the context, so that an app without it would gain none.
+- The same member then handed out the next key of each topic that it reads, in 535 bytes for three readers. Each copy's ephemeral key followed from the topic key. So a publisher that opened its own copy could check all the others, and ignored the record if one was wrong.
+
+| Who opens a message that is sent | Two minutes later | After the owner's next grant |
+|---|---|---|
+| The revoked app, of a reader or of the owner | No | No |
+| A recorded app of that member, with its old profile | Yes | Yes |
+| Another reader, also if a lying one has wrapped rubbish for it | Yes | |
+| A reader that is added afterwards | | Yes, with all the history |
+| A valid app of that member that is not in the file | **No**, and it cannot publish | |
+
+So the leak ended and no rival's publisher waited. The unmarked tests of `EncryptedTopicTest` passed, and the marked ones, which log no such records, still failed. No command was built. It was not kept, for these reasons.
+
+- One revocation stopped every app that was issued elsewhere or by a program. Issuing needs no network, so nothing can list them.
+- A renewal cost 1,699 bytes of the authority's share for 10 apps, 30,908 for 314 and 214,075 for 2,200. That share is 1 MiB a year, so the fifth revocation of such a member would not fit, and the first four would take most of its room for votes. Every client of an encrypted topic replays those bytes for ever.
+- An owner cannot derive a key that a reader has handed out. So `tally topic readers` could no longer bring back every key that a recovery has lost, and acknowledged messages would stay sealed. That was found by reading.
+- It did nothing for an unlisted app.
+
+**What is left to try.** No fix has been shown to be impossible. The third attempt, with the second one's tree for new profiles, would be smaller. It would still need a way to bring lost keys back, and a command that names the apps which it cannot reach.
+An app that is neither recorded nor ever connected has no secret but the one that the revoked app has too, so a fix must give up such profiles, or reading from any one member. In the latter case each member's own node could hand the keys to its apps.
 
 **Marked tests.** `EncryptedTopicTest#aRevokedAppOpensNoLaterMessageWhileTheOthersReadOn` and `#anAppThatIsNoLongerListedOpensNoLaterMessage`.
