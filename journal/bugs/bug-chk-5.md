@@ -16,4 +16,7 @@ An option that takes a life in place of a date would be another kind of ID, whic
 
 **Tests.** `ClocksSetBackTest#aJobThatDatesItsOwnIdResumesOnceTheClocksAreRight` is marked as a known bug. `aJobThatIsRunAgainAfterItsMessageWasSentOnThatProofDoesNotDoubleIt` is the story above, and would fail under any change that made the first pass.
 
+**Proposals, which are fixed.** The commands and the library dated a proposal by the members' clocks, and the governance log judges it by its own time. After the nodes' clocks had been 30 days ahead for one decision, `tally credential revoke` ended with "expired" on four real nodes, and `proposal list --open` showed a proposal that could no longer pass.
+Both now go by the later of the two times, from `Catalog.dateBy`. The cost is that such a proposal stays open for longer, by as much as the log is ahead. No proposal that can pass there could do otherwise. All three tests of `ProposalsAfterClocksRanAheadTest` fail without that.
+
 **Looked at again.** Nor can the cause be prevented. A day of wrong clocks looks to every member just like a day that has passed, and a partition that refused to move its time that far could never resume after a long outage.

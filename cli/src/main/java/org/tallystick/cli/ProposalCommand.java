@@ -43,7 +43,7 @@ final class ProposalCommand {
     private static Table tableOf(Catalog catalog, long dateMillis, boolean isOnlyOpen) {
         var table = new Table("NUMBER", "STATE", "PROPOSER", "FOR", "AGAINST", "CHANGES");
         for (Decision decision : catalog.decisions().all()) {
-            Decision.State state = decision.stateAt(dateMillis);
+            Decision.State state = decision.stateAt(catalog.dateBy(dateMillis));
             if (!isOnlyOpen || state.isPending()) {
                 long approvals = decision.countedVotes().stream()
                         .filter(counted -> counted.vote().approves())

@@ -28,7 +28,7 @@ final class ProposalText {
     /** An open proposal is compared with how things stand now, and a closed one with how they stood. */
     static String describe(Decision decision, Catalog catalog, long dateMillis) {
         Motion motion = decision.motion();
-        Decision.State state = decision.stateAt(dateMillis);
+        Decision.State state = decision.stateAt(catalog.dateBy(dateMillis));
         var text = new StringBuilder(
                 "Proposal " + decision.number() + " by " + decision.proposer() + ": " + label(state) + "\n");
         text.append("Fingerprint: ").append(motion.digest()).append('\n');

@@ -57,8 +57,12 @@ final class SigningOptions {
             OpenMotion signed = source.read(catalog -> {
                 int member = governance.memberIn(catalog.roster());
                 List<Change> changes = request.changes(catalog, catalog.roster().memberName(member));
-                var motion =
-                        new Motion(member, new SecureRandom().nextLong(), dateMillis + validMillis, reason, changes);
+                var motion = new Motion(
+                        member,
+                        new SecureRandom().nextLong(),
+                        catalog.dateBy(dateMillis) + validMillis,
+                        reason,
+                        changes);
                 MotionEffect effect = MotionEffect.of(changes, catalog);
                 if (effect.objection() != null) {
                     throw new CommandException("Nothing was proposed, because " + effect.objection() + ".");

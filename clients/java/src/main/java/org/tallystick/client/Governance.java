@@ -79,18 +79,19 @@ public final class Governance {
     public CompletableFuture<Decision> propose(
             SigningKey authority, String reason, Duration validity, List<Change> changes) {
         long nonce = new SecureRandom().nextLong();
-        return read(Catalog::roster)
-                .thenCombine(
-                        clock(GroupTree.ROOT),
-                        (roster, clock) -> OpenMotion.sign(
-                                roster.value().exchange(),
-                                authority,
-                                new Motion(
-                                        memberOf(authority, roster.value()),
-                                        nonce,
-                                        clock.value().millis() + validity.toMillis(),
-                                        reason,
-                                        CreateTopic.withOwners(changes, roster.value()))))
+        record Basis(Roster roster, long dateMillis) {}
+        return clock(GroupTree.ROOT)
+                .thenCompose(clock -> readProven(catalog ->
+                        new Basis(catalog.roster(), catalog.dateBy(clock.value().millis()))))
+                .thenApply(basis -> OpenMotion.sign(
+                        basis.roster().exchange(),
+                        authority,
+                        new Motion(
+                                memberOf(authority, basis.roster()),
+                                nonce,
+                                basis.dateMillis() + validity.toMillis(),
+                                reason,
+                                CreateTopic.withOwners(changes, basis.roster()))))
                 .thenCompose(this::submit);
     }
 

@@ -132,9 +132,7 @@ public final class AdminEngine {
                 request,
                 "request",
                 catalog -> catalog.decisions()
-                        .openedBy(
-                                request,
-                                Math.max(scheduler.wallMillis(), catalog.head().timeMillis()))
+                        .openedBy(request, catalog.dateBy(scheduler.wallMillis()))
                         .filter(decision -> request.objectionTo(app, catalog) == null),
                 catalog -> request.objectionTo(app, catalog));
     }

@@ -244,6 +244,11 @@ public final class Catalog implements EndedRows.Decisions {
         return head;
     }
 
+    /** The time by which a motion would be judged now. The log's never falls, so it stays ahead after clocks that were. */
+    public long dateBy(long clockMillis) {
+        return Math.max(clockMillis, head.timeMillis());
+    }
+
     /** The {@link FormatLevel} at the head. While a batch is being applied, it is that batch's. It may be one that this release lacks. */
     public int level() {
         return levels.present();

@@ -4,12 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,11 +36,6 @@ class CommandsWithAWrongClockTest {
     @BeforeAll
     void start(@TempDir Path temporary) {
         folder = temporary;
-        String source =
-                TallyProcess.ROOT.resolve("testing/promise-check/src/machine.c").toString();
-        TallyProcess.start(folder, Map.of(), List.of("gcc", "-shared", "-fPIC", "-o", "machine.so", source, "-ldl"))
-                .finish()
-                .succeeded();
         exchange = LocalExchange.start(folder.resolve("exchange"), 4, NodeInThisJvm::new);
         exchange.node(3).stop();
         tally("topic create orders --partitions 1").finish().succeeded();
@@ -144,14 +135,7 @@ class CommandsWithAWrongClockTest {
     }
 
     private TallyProcess.Result finishedOffBy(Duration error, String arguments) throws IOException {
-        Path settings = Files.write(
-                Files.createTempFile(folder, "machine", ""),
-                ByteBuffer.allocate(16)
-                        .order(ByteOrder.nativeOrder())
-                        .putLong(error.toSeconds())
-                        .array());
-        var environment =
-                Map.of("LD_PRELOAD", folder.resolve("machine.so").toString(), "MACHINE_FILE", settings.toString());
-        return TallyProcess.launcher(folder, environment, arguments + PROFILE).finish();
+        return TallyProcess.launcher(folder, new WrongClock(folder, error).environment(), arguments + PROFILE)
+                .finish();
     }
 }
