@@ -189,10 +189,38 @@ class EncryptedTopicTest {
         assertThat(Set.copyOf(before)).hasSizeGreaterThan(4);
     }
 
+    /** Kafka's producers and Streams' repartition topics place a key as a plain topic does, and a join counts on that. */
+    @Test
+    @KnownBug("CONN-1601")
+    void aKeyHasThePartitionThatAJoinExpects() {
+        assertThat(partitionsOfKeys(publisher)).isEqualTo(partitionsOfKeysInAPlainTopic());
+    }
+
+    @Test
+    void aRivalCannotWorkOutWhichPartitionAGuessedKeyGoesTo() {
+        var rivalsToo = new CreateTopic("member-0.notices", 16)
+                .with(new Access(AppSet.EVERYONE, AppSet.of("member-0", "member-3")))
+                .encrypted();
+        exchange.await(owner.engine.createTopic(rivalsToo));
+
+        assertThat(partitionsOfKeys(publisher))
+                .isNotEqualTo(partitionsOfKeysInAPlainTopic())
+                .isNotEqualTo(partitionsOfKeys(exchange.appOf(3, "rival").publisher(), rivalsToo.name()));
+    }
+
+    private List<Integer> partitionsOfKeysInAPlainTopic() {
+        exchange.await(owner.engine.createTopic(new CreateTopic("member-0.plain", 16)));
+        return partitionsOfKeys(publisher, "member-0.plain");
+    }
+
     private List<Integer> partitionsOfKeys(PublisherEngine sender) {
+        return partitionsOfKeys(sender, TOPIC);
+    }
+
+    private List<Integer> partitionsOfKeys(PublisherEngine sender, String topic) {
         return IntStream.range(0, 32)
                 .mapToObj(key -> exchange.await(
-                                sender.send(OutgoingMessage.ofText(TOPIC, "").withKey(new byte[] {(byte) key})))
+                                sender.send(OutgoingMessage.ofText(topic, "").withKey(new byte[] {(byte) key})))
                         .partition())
                 .toList();
     }
