@@ -789,6 +789,10 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-core-1404](bug-core-1404.md) | CORE-1404: just after an acknowledgement, `isHeldUp` can say that a subscriber is idle (open) |
 | [bug-lib-1504](bug-lib-1504.md) | LIB-1504: a gateway's restart let waiting consumers in beside a native reader |
 | [bug-lib-1506](bug-lib-1506.md) | LIB-1506: a lone reader that resumed again let a waiting member in |
+| [bug-gw-1601](bug-gw-1601.md) | GW-1601: after an outage, a partition had two owners |
+| [bug-conn-1602](bug-conn-1602.md) | CONN-1602: a group's generation fell at a takeover |
+| [bug-lib-1601](bug-lib-1601.md) | LIB-1601: a native reader was kept out of a topic that its name's Kafka group had never read |
+| [bug-lib-1602](bug-lib-1602.md) | LIB-1602: after a takeover, a native reader started beside Kafka's consumers |
 | [bug-lib-1651](bug-lib-1651.md) | LIB-1651: a second `resume` that failed freed a running reader's name |
 | [bug-client-1401](bug-client-1401.md) | CLIENT-1401: an app that is revoked around a recovery never learns it (open) |
 | [bug-ops-1503](bug-ops-1503.md) | OPS-1503: the promise check's `rolling` could not pass |

@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Records;
 
 /**
  * How native readers and Kafka's consumers of the same name find out about each other before either begins in a topic.
@@ -30,15 +32,18 @@ public final class RollCall implements AutoCloseable {
 
     /** @param topic empty if it may be any */
     public record Reading(String group, String topic) {
-        private long hash() {
-            return MerkleTree.leafHash(out -> out.string(group).string(topic)).a();
+        public long hash() {
+            return topic.isEmpty()
+                    ? hashOf(group)
+                    : MerkleTree.leafHash(out -> out.string(group).string(topic))
+                            .a();
         }
 
         ClientException refusalForKafkasConsumers() {
             return new ClientException(
                     Failure.FENCED,
                     "Kafka's consumers of the group '" + group + "' are reading " + topic
-                            + ". Let one kind of reader use the name: stop them, and start this one again once they have left or timed out.");
+                            + ", or have yet to tell a new gateway what they read. Let one kind of reader use the name: stop them, and start this one again once they have left or timed out.");
         }
     }
 
@@ -63,8 +68,13 @@ public final class RollCall implements AutoCloseable {
                         .map(found -> new Beat(version.writes(), found.silence())));
     }
 
-    /** For the gateway, one call at a time. */
-    public CompletableFuture<Void> answerIfAsked(Supplier<CompletableFuture<List<Reading>>> readings) {
+    /** A gateway knows no more than this of a group whose consumers it awaits. It stands for a reading of any topic. */
+    public static long hashOf(String group) {
+        return Records.hashOf(group.getBytes(StandardCharsets.UTF_8)).a();
+    }
+
+    /** For the gateway, one call at a time. Each reading is given by its {@link Reading#hash}. */
+    public CompletableFuture<Void> answerIfAsked(Supplier<CompletableFuture<List<Long>>> readings) {
         return register.peekAtWrites().thenCompose(writes -> {
             if (writes == answeredWrites) {
                 return CompletableFuture.completedFuture(null);
@@ -83,9 +93,9 @@ public final class RollCall implements AutoCloseable {
         return value != null && value.length == 0;
     }
 
-    private static byte[] encode(List<Reading> readings) {
+    private static byte[] encode(List<Long> readings) {
         var out = new ByteWriter().u32(Math.min(MAX_LISTED, readings.size()));
-        readings.stream().limit(MAX_LISTED).forEach(reading -> out.i64(reading.hash()));
+        readings.stream().limit(MAX_LISTED).forEach(out::i64);
         return out.toArray();
     }
 

@@ -29,6 +29,9 @@ final class AwaitedConsumers {
     private final CompletableFuture<Errors> toldToJoin = new CompletableFuture<>();
     private long holdUntilMillis = Long.MAX_VALUE;
 
+    /** Their group's last. */
+    int generation;
+
     /** @param lastHeardAtMillis the latest time at which the last gateway can have answered its heartbeat */
     void add(ConsumerTrace trace, long lastHeardAtMillis) {
         byId.put(trace.id(), new Awaited(trace, lastHeardAtMillis, lastHeardAtMillis));

@@ -54,12 +54,15 @@ final class ConsumerGroup {
     private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
     final RecoveryWatch recoveries = new RecoveryWatch();
 
-    /** Those in which its members have been told where to go on. */
+    /** Those of its topics in which its members have been told where to go on. */
     private final Set<String> resumedTopics = new HashSet<>();
 
     private final AwaitedConsumers awaited;
     private final LongConsumer onRunEnded;
-    private final boolean wasInherited;
+
+    /** Whether it comes from another gateway, and has yet to assign its partitions here. */
+    private boolean wasInherited;
+
     private State state = State.EMPTY;
     private int generation;
     private String protocol = "";
@@ -82,6 +85,8 @@ final class ConsumerGroup {
         this.awaited = awaited;
         this.onRunEnded = onRunEnded;
         this.wasInherited = !awaited.isEmpty();
+        // Not the same, which the returning consumers still have.
+        this.generation = wasInherited ? awaited.generation + 1 : 0;
     }
 
     /** Whether one of its consumers has that caller's host and client ID, and partitions in all these topics. */
@@ -108,9 +113,6 @@ final class ConsumerGroup {
 
     /** The topics that its consumers may be reading. An empty name stands for any, as it is not known what they had at the last gateway. */
     Stream<String> topicsInUse() {
-        if (state == State.STABLE) {
-            return assignedTopics().filter(topic -> wasInherited || resumedTopics.contains(topic));
-        }
         return wasInherited ? Stream.of("") : resumedTopics.stream();
     }
 
@@ -362,6 +364,11 @@ final class ConsumerGroup {
                         .ifPresent(owner -> owner.assignment = share.assignment());
             }
             consumers.values().forEach(GroupConsumer::charge);
+            Set<String> assigned = assignedTopics().collect(Collectors.toSet());
+            // Consumers that have kept their partitions through a takeover need not ask where to go on.
+            resumedTopics.addAll(wasInherited ? assigned : Set.of());
+            resumedTopics.retainAll(assigned);
+            wasInherited = false;
         }
         if (state == State.STABLE) {
             consumers

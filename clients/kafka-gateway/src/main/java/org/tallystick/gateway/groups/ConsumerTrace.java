@@ -1,16 +1,17 @@
 package org.tallystick.gateway.groups;
 
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.RollCall;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.log.Records;
 
 /** What the next gateway must know of a consumer to wait for it. The names are hashed, so that all have the same size. */
 record ConsumerTrace(long group, long id, long instanceId, int sessionMillis, int rebalanceMillis)
         implements Encodable {
     static final int BYTES = 3 * Long.BYTES + 2 * Integer.BYTES;
+
+    private static final long GENERATION = 1;
 
     static ConsumerTrace of(GroupConsumer consumer) {
         return new ConsumerTrace(
@@ -21,10 +22,17 @@ record ConsumerTrace(long group, long id, long instanceId, int sessionMillis, in
                 (int) consumer.rebalanceTimeoutMillis());
     }
 
+    /** It follows the group's consumers. Format level 2 takes it for a consumer of no group, which has timed out. */
+    static ConsumerTrace ofGeneration(long group, int generation) {
+        return new ConsumerTrace(GENERATION, group, generation, 0, 0);
+    }
+
+    boolean isAGeneration() {
+        return group == GENERATION;
+    }
+
     static long hashOf(@Nullable String name) {
-        return name == null
-                ? 0
-                : Records.hashOf(name.getBytes(StandardCharsets.UTF_8)).a();
+        return name == null ? 0 : RollCall.hashOf(name);
     }
 
     static ConsumerTrace read(ByteReader in) {

@@ -34,7 +34,7 @@ public final class FirstReads {
     private static final long MAX_WAIT_MILLIS = 2 * StartWatch.TURN_MILLIS;
 
     /** A longer time between two ticks shows that the gateway was frozen. */
-    private static final long LAPSE_MILLIS = 2000;
+    static final long LAPSE_MILLIS = 2000;
 
     /** How long consumers that a lapse has cost their sessions take to join again. */
     private static final long RETURN_MILLIS = 30_000;
@@ -180,13 +180,13 @@ public final class FirstReads {
      * The last of the group's consumers has gone. If the gateway has failed it since it was heard, it may only have lost its session, and
      * comes back under a new ID.
      */
-    void onRunEnded(String group, long heardAtMillis) {
+    void onRunEnded(String group, boolean hasBeenFailed) {
         noteLapse(false);
         watch.forget(group);
-        if (heardAtMillis > lapsedAtMillis) {
-            clearStartsOf(group);
-        } else {
+        if (hasBeenFailed) {
             mayHaveAbandonedRuns = true;
+        } else {
+            clearStartsOf(group);
         }
     }
 

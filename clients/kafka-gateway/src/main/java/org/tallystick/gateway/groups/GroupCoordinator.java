@@ -127,6 +127,7 @@ public final class GroupCoordinator {
     private final FirstReads firstReads;
     private final SharedGroups sharedGroups;
     private final MovedGroups movedGroups;
+    private final SessionClock clock;
     private final Future<?> ticks;
     private boolean hasInherited;
     private long tickCount;
@@ -136,6 +137,7 @@ public final class GroupCoordinator {
         this.app = app;
         this.claim = claim;
         this.thread = thread;
+        this.clock = new SessionClock(claim::isValid);
         this.order = new StepQueue(thread);
         this.sharedGroups = new SharedGroups(app, waiters, thread);
         this.offsetStore = new OffsetStore(app, claim, sharedGroups, thread);
@@ -155,7 +157,7 @@ public final class GroupCoordinator {
         ticks.cancel(false);
         sharedGroups.close();
         awaited.values().forEach(consumers -> consumers.releaseHeartbeats(Errors.NOT_COORDINATOR));
-        groups.values().forEach(group -> group.dissolve(now()));
+        groups.values().forEach(group -> group.dissolve(clock.nowMillis()));
     }
 
     /** See {@link OffsetStore#lags}. Empty unless this gateway serves the app. */
@@ -205,13 +207,14 @@ public final class GroupCoordinator {
             return;
         }
         inherit();
+        long nowMillis = clock.nowMillis();
         firstReads.onTick(claim.isValid());
         if (!claim.isValid()) {
             sharedGroups.onOutage();
         }
-        awaited.values().forEach(consumers -> consumers.onTime(now()));
+        awaited.values().forEach(consumers -> consumers.onTime(nowMillis));
         awaited.values().removeIf(AwaitedConsumers::isEmpty);
-        groups.values().forEach(group -> group.onTime(now()));
+        groups.values().forEach(group -> group.onTime(nowMillis));
         groups.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
         var _ = storeConsumers();
         if (++tickCount % TICKS_PER_RENEWAL_CHECK == 0 && claim.isValid()) {
@@ -223,26 +226,28 @@ public final class GroupCoordinator {
             if (awaited.isEmpty()) {
                 firstReads.endRunsExceptOf(groups.keySet());
             }
-            if (!groups.isEmpty()) {
+            if (!groups.isEmpty() || !awaited.isEmpty()) {
                 sharedGroups.answerIfAsked(this::readings);
             }
             groups.values().forEach(this::watchForGrowth);
             groups.values()
-                    .forEach(
-                            group -> group.recoveries.look(app.recoveries(), thread, () -> group.endGeneration(now())));
+                    .forEach(group -> group.recoveries.look(
+                            app.recoveries(), thread, () -> group.endGeneration(clock.nowMillis())));
         }
     }
 
-    private List<Reading> readings() {
-        return groups.entrySet().stream()
-                .flatMap(group -> group.getValue().topicsInUse().map(topic -> new Reading(group.getKey(), topic)))
-                .toList();
+    private List<Long> readings() {
+        Stream<Long> known = groups.entrySet().stream()
+                .flatMap(group ->
+                        group.getValue().topicsInUse().map(topic -> new Reading(group.getKey(), topic).hash()));
+        return Stream.concat(awaited.keySet().stream(), known).toList();
     }
 
     private void watchForGrowth(ConsumerGroup group) {
         for (String name : group.unwatchedTopics()) {
             var _ = app.topic(ReceiptTopics.topicBehind(name))
-                    .thenAcceptAsync(topic -> group.onPartitionCount(name, topic.partitionCount(), now()), thread);
+                    .thenAcceptAsync(
+                            topic -> group.onPartitionCount(name, topic.partitionCount(), clock.nowMillis()), thread);
         }
     }
 
@@ -255,9 +260,11 @@ public final class GroupCoordinator {
                 ConsumerTrace trace = ConsumerTrace.read(in);
                 if (WaitingClients.isOne(trace)) {
                     waiters.add(trace);
+                } else if (trace.isAGeneration()) {
+                    awaited.getOrDefault(trace.id(), new AwaitedConsumers()).generation = (int) trace.instanceId();
                 } else {
                     awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
-                            .add(trace, now() + claim.overlap().toMillis());
+                            .add(trace, clock.nowMillis() + claim.overlap().toMillis());
                 }
             }
         }
@@ -266,8 +273,19 @@ public final class GroupCoordinator {
     /** Completes once the next gateway would wait for just the consumers that the groups have now. It writes only after a change. */
     private CompletableFuture<Void> storeConsumers() {
         var out = new ByteWriter();
-        Stream.concat(traces(), waiters.traces()).limit(MAX_TRACES).forEach(out::put);
+        Stream.of(traces(), generations(), waiters.traces())
+                .flatMap(some -> some)
+                .limit(MAX_TRACES)
+                .forEach(out::put);
         return claim.handover().setNote(Note.CONSUMERS, out.toArray());
+    }
+
+    /** Apps such as Connect order what their members write by the generation, so it must not fall at a takeover. */
+    private Stream<ConsumerTrace> generations() {
+        var byGroup = new TreeMap<Long, Integer>();
+        awaited.forEach((group, consumers) -> byGroup.put(group, consumers.generation));
+        groups.forEach((name, group) -> byGroup.put(ConsumerTrace.hashOf(name), group.generation()));
+        return byGroup.entrySet().stream().map(its -> ConsumerTrace.ofGeneration(its.getKey(), its.getValue()));
     }
 
     private Stream<ConsumerTrace> traces() {
@@ -407,13 +425,13 @@ public final class GroupCoordinator {
                 CompletableFuture.completedFuture(
                         new JoinGroupResponseData().setErrorCode(Errors.GROUP_MAX_SIZE_REACHED.code()));
             case JoinGroupRequestData join ->
-                group(join.groupId()).join(join, request.version(), caller, offeredIds, now());
+                group(join.groupId()).join(join, request.version(), caller, offeredIds, clock.nowMillis());
             // This answer gives the consumer its partitions.
             case SyncGroupRequestData sync ->
-                group(sync.groupId()).sync(sync, now()).thenComposeAsync(this::onceStored, thread);
+                group(sync.groupId()).sync(sync, clock.nowMillis()).thenComposeAsync(this::onceStored, thread);
             case HeartbeatRequestData beat ->
                 group(beat.groupId())
-                        .heartbeat(beat, now())
+                        .heartbeat(beat, clock.nowMillis())
                         .thenApply(outcome -> new HeartbeatResponseData().setErrorCode(outcome.code()));
             case LeaveGroupRequestData leave ->
                 onceStored(leave((LeaveGroupRequest) request))
@@ -462,7 +480,7 @@ public final class GroupCoordinator {
     private ConsumerGroup unjoined(String name) {
         return new ConsumerGroup(
                 awaited.getOrDefault(ConsumerTrace.hashOf(name), new AwaitedConsumers()),
-                heardAtMillis -> firstReads.onRunEnded(name, heardAtMillis));
+                heardAtMillis -> firstReads.onRunEnded(name, clock.hasStoodSince(heardAtMillis)));
     }
 
     private ApiMessage leave(LeaveGroupRequest request) {
@@ -471,7 +489,7 @@ public final class GroupCoordinator {
                 .map(leaver -> new MemberResponse()
                         .setMemberId(leaver.memberId())
                         .setGroupInstanceId(leaver.groupInstanceId())
-                        .setErrorCode(group.leave(leaver.memberId(), leaver.groupInstanceId(), now())
+                        .setErrorCode(group.leave(leaver.memberId(), leaver.groupInstanceId(), clock.nowMillis())
                                 .code()))
                 .toList();
         return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
@@ -479,7 +497,7 @@ public final class GroupCoordinator {
 
     private CompletableFuture<OffsetCommitResponseData> commit(
             OffsetCommitRequestData request, Caller caller, Offsets offsets) {
-        Errors objection = group(request.groupId()).objectionToCommit(request, now());
+        Errors objection = group(request.groupId()).objectionToCommit(request, clock.nowMillis());
         if (objection != Errors.NONE) {
             throw objection.exception();
         }
@@ -495,7 +513,7 @@ public final class GroupCoordinator {
                                 offsets.bookmarks,
                                 commits,
                                 caller,
-                                () -> activeGroup(request.groupId()).endGeneration(now()))
+                                () -> activeGroup(request.groupId()).endGeneration(clock.nowMillis()))
                         .thenApply(_ -> answer);
     }
 

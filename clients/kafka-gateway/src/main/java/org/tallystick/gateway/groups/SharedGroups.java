@@ -105,7 +105,7 @@ final class SharedGroups {
     }
 
     /** Call it often while there are consumers. */
-    void answerIfAsked(Supplier<List<Reading>> readings) {
+    void answerIfAsked(Supplier<List<Long>> readings) {
         long nowMillis = GroupCoordinator.now();
         if (answering.isDone() && nowMillis - lookedAtMillis >= RollCall.INTERVAL.toMillis()) {
             lookedAtMillis = nowMillis;
