@@ -7,6 +7,9 @@
 **Cause.** `UncertifiedBytes.admitsLock` slows a member whose account is full, and never stops it.
 
 **What was weighed,** on paper. With a hard limit, replicas that are full of different locks gather a quorum for none. One further place for each sender only moves that deadlock.
-Taking nothing while no quorum votes narrows the case, but liars can say that they vote. Nothing was built.
+Taking nothing while no quorum votes narrows the case, but liars can say that they vote.
+
+**An attempt.** No lock was taken from a member whose account was a quarter over its limit. The marked test then passed, and so did the other 24 cases of `ProgressTest`.
+It was left out all the same. No test fills honest members' accounts with different locks during a halt, and nobody could rule out that deadlock. It would halt a group for good, while the bug takes over an hour of a halt to cost a GiB.
 
 **Test.** `ProgressTest#savedUpLocksStayBoundedWhileNothingCanBeCertified`, marked as expected to fail.
