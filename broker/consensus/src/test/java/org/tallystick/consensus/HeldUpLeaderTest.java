@@ -101,7 +101,6 @@ class HeldUpLeaderTest {
 
     /** The network is slow. The second slice is proposed as soon as it arrives, just as the first is certified. It finds no room at three followers. */
     @Test
-    @KnownBug("NEW-PROGRESS-22")
     void norOverASliceThatItHasProposedToFollowersWithoutRoom() {
         group.createPartitions(3 * MEMBERS);
         watchAccusations();

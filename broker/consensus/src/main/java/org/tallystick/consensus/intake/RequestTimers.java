@@ -220,9 +220,23 @@ public final class RequestTimers {
         boolean isMoving = env.since(timeout.timesOf(partition).certifiedAt()) <= lateness.allowanceMicros();
         return !partition.isStarted()
                 || isProposed(queue)
+                || awaitsThisReplicasVote(queue)
                 || (!isMoving
                         && (partition.hasUnfinishedBatches()
                                 || !partition.slots().isEmpty()));
+    }
+
+    /** True if the leader has proposed it in a batch that this replica does not back, as for lack of room. */
+    private static boolean awaitsThisReplicasVote(PublisherQueue queue) {
+        Partition partition = queue.partition;
+        // A liar can propose any number of rivals, so only the first is searched.
+        return partition.slots().stream()
+                .filter(slot -> !slot.isClosed()
+                        && slot.leaf.view() == partition.view()
+                        && slot.leaf.height() == partition.chain.tipHeight() + 1)
+                .limit(1)
+                .anyMatch(slot ->
+                        slot.batch.slices().stream().anyMatch(queue.first().content()::isSameAs));
     }
 
     private static boolean isProposed(PublisherQueue queue) {
