@@ -25,12 +25,17 @@ the others answer in their own supplies with an `ATTEST`, and its next `supply` 
 Two other ways were weighed. A base without a certificate, which the first new leader would propose again, has no lock to show in a `NewView`, so it would have changed the view change itself.
 A certificate in the last view before the recovery would have needed no proof of the view. But it would outrank every true one, so if the plan were dropped and the rotten batch then found, the next plan would lose it.
 
+**Rot that spares every batch.** A flipped bit in a block's certificate or table of lengths used to lose the block and all behind it, though every message was intact. This page had said that nothing then proves those batches, which was wrong: the next block's certificate does, and the lock holds a copy of the last.
+`supply` now joins them, and takes the lengths from the batches themselves. No format or rule has changed, and the limit of `CoreWallTest` rose by 26 lines.
+
 **What remains.** These are shown as a `LOSS`, and lose their place in the log, although they can be rescued.
 
 - What follows a batch that nobody holds. No fix is possible: offsets have no gaps (P2), and each later batch names the lost one's hash. That includes what follows [history which every store has lost](bug-ops-1406.md), where only a new kind of trim point could help.
-- The batches before it in the same stored block, if a later header or the certificate has rotted. Nothing then tells them from batches that a liar has made up. Nor are they kept if the table of lengths has rotted, or the block is in cold history, which was not built.
+- The batches before it in the same stored block, if a later header has rotted. Nothing then tells them from batches that a liar has made up. The same holds for any rotten message in cold history, whose blocks store no headers, so that no chain of hashes passes it.
+- A block whose certificate has rotted, if it and the next are more than one range may hold, or it is the last and the lock has moved on. Nor is one joined that lies in cold history, and no table is mended in a block whose batches stayed in a journal segment. Those were not built.
 - The same if the view changed within the block. A certificate names a view, and the true one went with the old certificate. With the block's last view, the new one could outrank a true certificate of a later batch, which the plan would then lose.
   With an earlier view, it could join an honest leader's vote for an abandoned batch to make evidence of two proposals. It could also pass for an ancestor of an abandoned lock that a liar has made the base.
+  To end a block before and after each view's first certificate would leave only the batches under that one. It was not built, since every change of leader would then cost each partition two more blocks, which [KB-24](bug-kb-24.md) does not charge.
 
 The rescue does not reach the slices behind the damage in its own batch if their lengths are spoilt, the like in a block of cold history, or the other slices of a rotten batch in a journal segment or in a file that was [set aside](bug-ops-1003.md). Sealed messages stay sealed.
 

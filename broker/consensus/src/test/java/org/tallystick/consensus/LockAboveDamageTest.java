@@ -128,6 +128,7 @@ class LockAboveDamageTest {
             case "height" -> 2L;
             case "startHeight" -> 0L;
             case "holes" -> Map.of();
+            case "salvageBatches" -> List.of();
             default -> {
                 if (isStoreAway) {
                     throw DamagedHistoryException.outage("The store is away", new IOException());

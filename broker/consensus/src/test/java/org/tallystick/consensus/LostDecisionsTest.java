@@ -186,6 +186,7 @@ class LostDecisionsTest {
             case "startHeight" -> 0L;
             case "holes" -> Map.of();
             case "salvage" -> Optional.empty();
+            case "salvageBatches" -> List.of();
             case "read" -> {
                 if (damaged.contains((int) arguments[0])) {
                     throw new DamagedHistoryException("A bit has flipped", null);

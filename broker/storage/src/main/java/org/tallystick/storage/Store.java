@@ -328,6 +328,11 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     @Override
+    public List<Batch> salvageBatches(int partition, long afterHeight) {
+        return rangeReader.salvageBatches(partition, afterHeight);
+    }
+
+    @Override
     public Map<Integer, List<HeightSpan>> holes() {
         return new HoleList(blocks).find();
     }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
@@ -29,6 +30,11 @@ public interface History {
     /** Where {@link #read} meets damage that may lie only below that height: what follows, with a certificate that may be false. */
     default Optional<CertifiedRange> salvage(int partition, long afterHeight) {
         return Optional.empty();
+    }
+
+    /** The same without a certificate, where that may be all that is damaged. Nothing vouches for them. */
+    default List<Batch> salvageBatches(int partition, long afterHeight) {
+        return List.of();
     }
 
     /** Where {@link #read} meets damage that lies further on in a block: what precedes that, with a certificate that may be false. */

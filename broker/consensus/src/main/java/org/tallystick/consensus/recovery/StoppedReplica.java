@@ -338,18 +338,39 @@ public final class StoppedReplica {
         supplyAbove(
                 partition,
                 floor,
-                (_, height) -> spares.after(partition, height).or(() -> salvage(partition, height, reports)),
+                (_, height) -> spares.after(partition, height).or(() -> salvage(stored, height, reports)),
                 out);
     }
 
-    private Optional<CertifiedRange> salvage(int partition, long height, RecoveryPlanner reports) {
+    private Optional<CertifiedRange> salvage(RecoveredPartition stored, long height, RecoveryPlanner reports) {
+        return history.salvage(stored.partition(), height)
+                .flatMap(range -> ifProven(range, height, reports))
+                .or(() -> underAnotherCertificate(stored, height).flatMap(range -> ifProven(range, height, reports)));
+    }
+
+    /** A block's batches do not need its own certificate. The next block's proves them too, and the last has a copy in the lock. */
+    private Optional<CertifiedRange> underAnotherCertificate(RecoveredPartition stored, long height) {
+        var batches = new ArrayList<>(history.salvageBatches(stored.partition(), height));
+        QuorumProof certificate = batches.isEmpty() ? null : stored.lock();
+        if (!batches.isEmpty() && batches.getLast().height() < history.height(stored.partition())) {
+            try {
+                CertifiedRange next = read(stored.partition(), batches.getLast().height(), 1);
+                batches.addAll(next.batches());
+                certificate = next.certificate().bare();
+            } catch (DamagedHistoryException e) {
+                var _ = unlessAnOutage(e);
+                return Optional.empty();
+            }
+        }
+        boolean fits = batches.size() <= Limits.MAX_RANGE_BATCHES
+                && batches.stream().mapToLong(Batch::sizeBytes).sum() <= Limits.MAX_RANGE_BYTES;
+        return Optional.ofNullable(fits ? certificate : null).map(proof -> new CertifiedRange(batches, proof));
+    }
+
+    private Optional<CertifiedRange> ifProven(CertifiedRange range, long afterHeight, RecoveryPlanner reports) {
         try {
-            CertifiedRange rest =
-                    history.salvage(partition, height).map(anchors::addTo).orElse(null);
-            return rest == null
-                    ? Optional.empty()
-                    : reports.provenAfter(partition, height, new SuppliedRange(null, rest));
-        } catch (InvalidProofException rottenCertificate) {
+            return reports.provenAfter(range.partition(), afterHeight, new SuppliedRange(null, anchors.addTo(range)));
+        } catch (InvalidProofException rotten) {
             return Optional.empty();
         }
     }

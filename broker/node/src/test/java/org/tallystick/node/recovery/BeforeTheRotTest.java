@@ -15,7 +15,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.recovery.Reattestation;
@@ -138,13 +140,74 @@ class BeforeTheRotTest {
         assertThat(keptHeightOnceSuppliedBy(4)).isEqualTo(3);
     }
 
-    private void reportAfterRot(long earlierView, long view) throws IOException {
+    /** Here no batch has rotted. A block of height 1 comes first, and one of heights 2 to 5 is the last. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 100", "5, 1", "5, 100"})
+    void aRottenCertificateLosesNothing(int height, int bytesIntoIt) throws IOException {
+        BatchLocation last = storeBothBlocks(2, 3, height);
+
+        flipABitAt(last.file(), last.position() + last.length() + bytesIntoIt);
+
+        assertThatAllIsKept();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 8, 16})
+    void norDoesARottenTableOfLengths(int bytesBeforeTheBatches) throws IOException {
+        BatchLocation first = storeBothBlocks(2, 3, 2);
+
+        flipABitAt(first.file(), first.position() - bytesBeforeTheBatches);
+
+        assertThatAllIsKept();
+    }
+
+    private void flipABitAt(String file, long position) throws IOException {
+        Path path = configOf(HOLDER).dataFolder().resolve(file);
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[(int) position] ^= 1;
+        Files.write(path, bytes);
+        try (Store store = storeOf(HOLDER)) {
+            assertThatThrownBy(() -> List.of(store.readBatch(PARTITION, 1), store.readBatch(PARTITION, 5)))
+                    .hasMessageContaining("damaged");
+        }
+    }
+
+    private void assertThatAllIsKept() throws IOException {
+        for (int member = 0; member < HOLDER; member++) {
+            recoveryOf(member).report(1);
+        }
+        try {
+            recoveryOf(HOLDER).report(1);
+        } catch (ConfigException inTheLastBlock) {
+            assertThat(inTheLastBlock).hasMessageContaining("history is damaged");
+        }
+        recoveryOf(HOLDER).supply(List.of());
+
+        assertThat(review(0).losses()).isEmpty();
+        assertThat(review(0).shortcomings()).isEmpty();
+        for (int member = 0; member < 5; member++) {
+            review(member).sign(files.authority(member));
+        }
+        recoveryOf(HOLDER).enact();
+        recoveryOf(0).enact();
+        try (Store store = storeOf(0)) {
+            assertThat(store.read(PARTITION, 0, Limits.MIB).orElseThrow().batches())
+                    .extracting(Batch::hash)
+                    .isEqualTo(log.stream().map(Batch::hash).toList());
+        }
+    }
+
+    /** Returns where the batch at that height lies. */
+    private BatchLocation storeBothBlocks(long earlierView, long view, int height) {
         storeBlock(log.subList(0, 1), earlierView);
         storeBlock(log.subList(1, 5), view);
-        BatchLocation place;
         try (Store store = storeOf(HOLDER)) {
-            place = store.locate(PARTITION, 4).orElseThrow();
+            return store.locate(PARTITION, height).orElseThrow();
         }
+    }
+
+    private void reportAfterRot(long earlierView, long view) throws IOException {
+        BatchLocation place = storeBothBlocks(earlierView, view, 4);
         Path file = configOf(HOLDER).dataFolder().resolve(place.file());
         Files.writeString(file, Files.readString(file, ISO_8859_1).replace("rotten", "??????"), ISO_8859_1);
         for (int member = 0; member < HOLDER; member++) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
@@ -55,6 +56,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
         MalformedException.require(entry.length() > Checksums.BYTES, "nothing is left of it");
         byte[] bytes = readAroundDamage();
         if (!entry.isScattered()) {
+            mendLengths(bytes);
             return parse(bytes, countUpTo(afterHeight));
         }
         ByteReader in = readerOf(bytes);
@@ -65,6 +67,21 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
             batches.add(KeptSegments.salvage(disk, numbers, entry.file(), places[i], lengths[i]));
         }
         return new RawRange(batches, ByteBuffer.wrap(bytes, in.position(), in.remaining()));
+    }
+
+    /** A sound batch says where it ends. So up to the first damaged one, rot in the table costs nothing. */
+    private void mendLengths(byte[] bytes) {
+        ByteReader in = readerOf(bytes);
+        try {
+            in.skip(Integer.BYTES * entry.batchCount());
+            for (int i = 0; i < entry.batchCount(); i++) {
+                int from = in.position();
+                var _ = Batch.read(in);
+                ByteBuffer.wrap(bytes).putInt(Integer.BYTES * i, in.position() - from);
+            }
+        } catch (MalformedException damaged) {
+            // From here on the table is all that tells.
+        }
     }
 
     @Override

@@ -49,13 +49,16 @@ public record RawRange(List<ByteBuffer> batches, ByteBuffer certificate) {
 
     /** Hashes every batch, and checks the links up to the certificate. */
     public CertifiedRange decode() {
-        var range = new CertifiedRange(
-                batches.stream()
-                        .map(batch -> ByteReader.decode(batch, Batch::read))
-                        .toList(),
-                ByteReader.decode(certificate, QuorumProof::read));
+        var range = new CertifiedRange(decodeBatches(), ByteReader.decode(certificate, QuorumProof::read));
         requireChain(CertifiedHeader.of(range, 0));
         return range;
+    }
+
+    /** Checks each batch against its own header only. */
+    public List<Batch> decodeBatches() {
+        return batches.stream()
+                .map(batch -> ByteReader.decode(batch, Batch::read))
+                .toList();
     }
 
     /** Like {@link #decode}, but it hashes only the headers of the batches after the first. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -24,7 +26,7 @@ import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.RawRange;
 import org.tallystick.storage.state.LogBounds;
 
-/** Puts ranges together from blocks. Only {@link #salvage(int, long)} and {@link #soundStart} return anything that fails a checksum. */
+/** Puts ranges together from blocks. Only the methods that salvage, and {@link #soundStart}, return anything that fails a checksum. */
 public final class RangeReader {
     private final BlockLocator blocks;
 
@@ -44,6 +46,11 @@ public final class RangeReader {
     /** The rest of a damaged block, if its hashes lead to its certificate. The caller must check that certificate's signatures. */
     public Optional<CertifiedRange> salvage(int partition, long afterHeight) {
         return salvage(partition, afterHeight, RawRange::decode);
+    }
+
+    /** The same rest, whatever its certificate is. The caller must find another that proves it. */
+    public List<Batch> salvageBatches(int partition, long afterHeight) {
+        return salvage(partition, afterHeight, RawRange::decodeBatches).orElse(List.of());
     }
 
     /** The batches before a block's damage, if its headers lead to its certificate. The caller must check that too. */
