@@ -239,12 +239,26 @@ public final class GroupPositions {
      * @param starts count only where there is no position
      */
     Optional<GroupTable> afterSave(Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer) {
-        Bookmarks all = bookmarks
+        Bookmarks all = withTheirSaves()
                 .with(starts)
                 .with(bookmarks.byPartition())
                 .asNextNativeSave()
                 .withSaved(newer);
         return saved.with(READER, rowOf(all, newer.keySet(), 0));
+    }
+
+    /**
+     * A commit copies the positions that it leaves alone, but not which saves set them. A peer that has read the commits before that one
+     * needs those, or it would let its older copies stand.
+     */
+    private Bookmarks withTheirSaves() {
+        Bookmarks own = saved.get(READER);
+        var savedBy = new HashMap<>(own.savedBy());
+        savedBy.keySet()
+                .removeIf(partition -> in(partition) == null
+                        || !Objects.equals(in(partition), own.byPartition().get(partition)));
+        savedBy.putAll(bookmarks.savedBy());
+        return new Bookmarks(bookmarks.byPartition(), bookmarks.nativeSaves(), savedBy);
     }
 
     private GroupTable.Row rowOf(Bookmarks all, Set<TopicPartition> ownNow, long timeMillis) {
