@@ -297,3 +297,6 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-batches-before-the-rot](testing-batches-before-the-rot.md) | The fixes of recoveries at 096aa5fc6, and second checks of changed tests. |
 | [second-checks-of-changed-tests](second-checks-of-changed-tests.md) | Changed tests, arguments that no fix is possible, and the changelog, as read at 3d3a36b6f. |
 | [the-store-scripts-on-the-fixed-code](the-store-scripts-on-the-fixed-code.md) | The first cases of the thirteen STORE bugs, run again at 4b8dffdf1. |
+| [testing-overlapping-faults](testing-overlapping-faults.md) | The core at 391f78ea3, with 13 recorded runs, a verdict for the promises that they reach, and one find. |
+| [testing-joins-and-long-outages](testing-joins-and-long-outages.md) | The clients and connectors at 391f78ea3, with eleven finds. |
+| [testing-seals-and-retentions](testing-seals-and-retentions.md) | Upgrades and the operator's tools at 391f78ea3, partly on an older build, with three finds. |

@@ -14,6 +14,8 @@
 
 **Fix.** From level 3, a `SetRetention` is impossible if it shortens what `MEMBER.registers` is sure to keep to under two days. For `MEMBER.brief-registers` the bound is the 30 minutes that its users count on. With a limit by size, the least age counts. A log of level 2 keeps its verdicts, so the bug stays there until the members vote for level 3.
 
+**Rerun.** On real processes, the first case now ends at the proposal: "Nothing was proposed, because running apps would lose what they keep in 'customs.registers'."
+
 **Cost.** A member that wants less must create the topic with that retention. Its apps then see those terms from the start.
 
 **Tests.** `ThirdLevelTest#noNewRetentionLetsRegistersExpireUnderRunningApps` fails in four cases without the fix.
