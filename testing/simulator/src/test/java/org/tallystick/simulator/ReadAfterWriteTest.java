@@ -118,6 +118,28 @@ class ReadAfterWriteTest extends SevenMemberStory {
         assertThat(spans.getFirst().possiblyStale()).isTrue();
     }
 
+    /** CORE-1601. The member has attested nothing that it lacks, so only its standing marks its answers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClientOfOnlyOneMemberIsToldWhetherThatIsCutOff(boolean isCutOff) {
+        if (isCutOff) {
+            exchange.network().block((from, to, _) -> (from.member() == INSURER) != (to.member() == INSURER));
+            exchange.runUntil(() -> member(INSURER).is(Standing.CUT_OFF));
+        }
+        publishAndWait("saved");
+
+        var reader = new AppProcess(exchange.context(), app, ClientOptions.DEFAULT.withOnlyMember(INSURER));
+        var areMarked = new ArrayList<Boolean>();
+        reader.use(client -> {
+            reader.whenDone(
+                    client.queries().span(FIRST), span -> areMarked.add(span.possiblyStale()), reader::onUnexpected);
+            reader.whenDone(client.listTopics(), list -> areMarked.add(list.possiblyStale()), reader::onUnexpected);
+        });
+        exchange.runUntil(() -> areMarked.size() == 2);
+
+        assertThat(areMarked).containsOnly(isCutOff);
+    }
+
     /** The six then split into threes. A minute later each tells the client that it is cut off, which marks its answers. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -68,7 +68,7 @@ final class LastSliceQuery {
             return false;
         }
         heard.set(member);
-        if (QuorumQuery.isCounted(route, answer)) {
+        if (QuorumQuery.isCounted(route, route.linkTo(member), answer)) {
             counted.add(member, recovery);
         }
         return true;

@@ -180,7 +180,7 @@ public final class QuorumQuery {
             query.askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
                 try {
                     if (!query.isDone && answer != null && isHeeded(link, answer) && check.accept(member, answer)) {
-                        if (isCounted(route, answer) && !link.isUnconfirmed()) {
+                        if (isCounted(route, link, answer) && !link.isUnconfirmed()) {
                             query.counted.add(member, true);
                         }
                         if (!isPatient) {
@@ -198,10 +198,17 @@ public final class QuorumQuery {
         }
     }
 
-    /** P5: a client that may use only one member takes its word on a publisher's last slice. One member never showed that nothing is newer. */
-    static boolean isCounted(Route route, ToClient answer) {
+    /**
+     * P5: a client that may use only one member takes its word on a publisher's last slice. One member never showed that nothing is newer.
+     * P7: nor does it say so of a log's head while it is cut off. Only in a true quorum does another member make up for what it has missed.
+     */
+    static boolean isCounted(Route route, Link link, ToClient answer) {
         boolean isMarked = answer instanceof ToClient.Answer said && said.possiblyStale();
-        return !isMarked || (route.members.isHomeOnly() && answer instanceof ToClient.Latest);
+        if (!route.members.isHomeOnly()) {
+            return !isMarked;
+        }
+        boolean mayBeOvertaken = answer instanceof ToClient.HeadProof && link.standing() == Standing.CUT_OFF;
+        return answer instanceof ToClient.Latest || !(isMarked || mayBeOvertaken);
     }
 
     /**
