@@ -26,6 +26,7 @@ final class ColdAudit {
     private final StartKeeper starts;
     private final Queue<Integer> left = new ArrayDeque<>();
     private long pauseMillis;
+    private boolean areSealsRenewed;
 
     ColdAudit(ColdParts parts, Function<Integer, SegmentUploader> uploaders) {
         this.parts = parts;
@@ -45,9 +46,18 @@ final class ColdAudit {
         boolean isWhole = left.isEmpty() || audit(left.remove());
         if (left.isEmpty()) {
             parts.counters().auditRounds.increment();
+            renewSeals();
             return Math.max(pauseMillis, parts.settings().auditMillis() / PARTS_BETWEEN_ROUNDS);
         }
         return isWhole ? pauseMillis : 0;
+    }
+
+    /** It comes at the end of a round, so that a store which is too full for it still has its expired segments deleted. */
+    private void renewSeals() throws IOException {
+        if (!areSealsRenewed) {
+            parts.bucket().renewSeals();
+            areSealsRenewed = true;
+        }
     }
 
     /** How far the store must have the log. Ask before listing. */

@@ -253,7 +253,7 @@ final class NodeBucket {
         return partitions;
     }
 
-    void putDecisions(StoredDecisions decisions) throws IOException {
+    synchronized void putDecisions(StoredDecisions decisions) throws IOException {
         store(decisionsKey(), seal.close(decisionsKey(), decisions.encode()));
     }
 
@@ -261,7 +261,7 @@ final class NodeBucket {
         return sealed(Catalog.GOVERNANCE_PARTITION, "the object of decisions", decisionsKey(), StoredDecisions::read);
     }
 
-    void putGovernance(CertifiedRange range) throws IOException {
+    synchronized void putGovernance(CertifiedRange range) throws IOException {
         String key = governanceKeyOf(range.first().height() - 1);
         store(key, seal.close(key, range.encode()));
     }
@@ -287,6 +287,36 @@ final class NodeBucket {
                     .forEach(key -> heights.add(HexFormat.fromHexDigitsToLong(key.substring(folder.length()))));
         }
         return heights;
+    }
+
+    /** Writes anew the objects that no retention ends, wherever only a former seal opens them. */
+    void renewSeals() throws IOException {
+        if (!seal.hasFormerKeys()) {
+            return;
+        }
+        renewSealOf(decisionsKey());
+        renewSealOf(rescuesKey());
+        for (long afterHeight : governanceStarts()) {
+            renewSealOf(governanceKeyOf(afterHeight));
+        }
+        for (int partition : partitions()) {
+            renewSealOf(releaseKeyOf(partition));
+            for (String name : startsAfter(partition, "")) {
+                renewSealOf(startFolderOf(partition) + name);
+            }
+        }
+    }
+
+    /** The lock keeps it from putting older decisions or governance back over newer. No other of these objects changes while a node runs. */
+    private synchronized void renewSealOf(String key) throws IOException {
+        try {
+            Optional<byte[]> renewed = get(key, 0, MAX_POINT_BYTES).flatMap(bytes -> seal.renew(key, bytes));
+            if (renewed.isPresent()) {
+                store(key, renewed.get());
+            }
+        } catch (MalformedException damaged) {
+            // Whoever needs it reports that.
+        }
     }
 
     /** The stamp names the key that seals, so that a node with another key stops short of taking every object for damaged. */

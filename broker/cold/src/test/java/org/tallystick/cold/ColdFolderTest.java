@@ -537,6 +537,37 @@ class ColdFolderTest extends ColdHistoryContract {
                 .hasMessageContaining("sealed with another key");
     }
 
+    /** OPS-1602. */
+    @Test
+    void whatNeverExpiresIsSealedAnewWhileTheFormerSealIsKnown() throws IOException {
+        grow(4, Retention.DEFAULT);
+        goCold();
+        trimMostOfIt();
+        node.pass(3 * ColdNode.SETTINGS.auditMillis());
+        NodeBucket before = bucketUnder(ColdNode.SEAL);
+        before.putRelease(PARTITION);
+        before.putRescued(List.of(new RescuedHeights(1, PARTITION, 0, 0, 1)));
+        long governanceHeight = log.head().height() - 1;
+        before.putGovernance(node.store.read(PARTITION, governanceHeight, 1).orElseThrow());
+        String start = before.startsAfter(PARTITION, "").getLast();
+        byte[] next = new byte[Seal.KEY_BYTES];
+        next[0] = 1;
+
+        restartOn("data", new Seal(List.of(next, new byte[Seal.KEY_BYTES])));
+        node.pass(3 * ColdNode.SETTINGS.auditMillis());
+
+        NodeBucket after = bucketUnder(new Seal(List.of(next)));
+        assertThat(after.decisions()).isPresent();
+        assertThat(after.start(PARTITION, start)).isPresent();
+        assertThat(after.governanceAfter(governanceHeight)).isPresent();
+        assertThat(after.isReleased(PARTITION)).isTrue();
+        assertThat(after.rescued()).hasSize(1);
+    }
+
+    private NodeBucket bucketUnder(Seal seal) {
+        return NodeBucket.forARecovery(new ColdStore(objects, seal, ColdNode.SETTINGS), log.seat());
+    }
+
     @Test
     void noOtherUserCanReachAnObject() throws IOException {
         Path root = Files.createDirectory(folder.resolve("open"));

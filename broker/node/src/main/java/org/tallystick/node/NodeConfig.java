@@ -269,6 +269,13 @@ public record NodeConfig(
                                 + " to the new key file and start it again. Destroy the old key file either way.");
             }
         }
+        if (held.size() < settings.size()) {
+            throw in.wrong(
+                    "keys",
+                    "names a file that is gone, and the roster does not list \"nextKeys\" for " + node
+                            + ". If the keys have been changed before, set \"keys\" to the file that is in use since then."
+                            + " If the next change has been enacted, run `tally roster update` on this node's roster");
+        }
         throw in.wrong(
                 "keys",
                 "names a key file that is not the one the roster lists for " + node

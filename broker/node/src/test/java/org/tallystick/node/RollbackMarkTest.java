@@ -8,14 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.config.KeyFile;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -245,6 +248,24 @@ class RollbackMarkTest {
         logAtLevelOne(System.currentTimeMillis() + 3_600_000);
 
         assertThat(startsWithAmnesia()).isFalse();
+    }
+
+    /** OPS-1603. */
+    @Test
+    void aSecondRotationThatHasDisplacedTheKeysInUseIsToldToNameThem() throws IOException {
+        Path inUse = Files.move(config.keyFile(), config.keyFile().resolveSibling("second.key"));
+        Path third = inUse.resolveSibling("third.key");
+        KeyFile.write(third, PrivateKeys.generate(new Random(1)));
+        String text =
+                Files.readString(config.file()).replace("\"member\"", "\"nextKeys\": \"" + third + "\", \"member\"");
+        Files.writeString(config.file(), text);
+
+        assertThatThrownBy(() -> NodeConfig.read(config.file()))
+                .hasMessageContaining("set \"keys\" to the file that is in use");
+
+        Files.writeString(
+                config.file(), text.replace(String.valueOf(config.keyFile().getFileName()), "second.key"));
+        assertThat(NodeConfig.read(config.file()).keyFileInUse()).isEqualTo(inUse);
     }
 
     /** The store checks no signature. */

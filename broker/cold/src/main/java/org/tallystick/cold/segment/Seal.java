@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -51,11 +52,27 @@ public final class Seal {
     public <T> T open(String objectKey, byte[] sealed, Function<ByteReader, T> read) {
         int length = sealed.length - BYTES;
         MalformedException.require(length >= 0, "it is cut short");
-        byte[] stated = Arrays.copyOfRange(sealed, length, sealed.length);
         MalformedException.require(
-                keys.stream().anyMatch(key -> MessageDigest.isEqual(stated, mac(key, objectKey, sealed, length))),
-                "its seal is wrong");
+                keys.stream().anyMatch(key -> isSealedWith(key, objectKey, sealed)), "its seal is wrong");
         return ByteReader.decode(ByteBuffer.wrap(sealed, 0, length), read);
+    }
+
+    public boolean hasFormerKeys() {
+        return keys.size() > 1;
+    }
+
+    /** The same contents under the key that seals now. Empty unless a former key has sealed these bytes for that object. */
+    public Optional<byte[]> renew(String objectKey, byte[] sealed) {
+        return keys.stream().skip(1).anyMatch(key -> isSealedWith(key, objectKey, sealed))
+                ? Optional.of(close(objectKey, Arrays.copyOf(sealed, sealed.length - BYTES)))
+                : Optional.empty();
+    }
+
+    private static boolean isSealedWith(SecretKeySpec key, String objectKey, byte[] sealed) {
+        int length = sealed.length - BYTES;
+        return length >= 0
+                && MessageDigest.isEqual(
+                        Arrays.copyOfRange(sealed, length, sealed.length), mac(key, objectKey, sealed, length));
     }
 
     private static byte[] mac(SecretKeySpec key, String objectKey, byte[] contents, int length) {
