@@ -63,13 +63,18 @@ import org.tallystick.ledger.roster.Address;
 
 /** Sends each request of one connection to the part that answers it. */
 final class RequestRouter implements RequestHandler {
-    /** What the connections of one app share. */
+    /**
+     * What the connections of one app share.
+     *
+     * @param misdirected null if the gateway has no logins
+     */
     record Shared(
             GatewayApp app,
             ServingClaim claim,
             ProduceHandler produce,
             GroupCoordinator coordinator,
-            TopicsOnFirstUse newTopics) {}
+            TopicsOnFirstUse newTopics,
+            @Nullable MisdirectedClients misdirected) {}
 
     private static final int METADATA_VERSION_OF_AIOKAFKA = 1;
 
@@ -88,6 +93,7 @@ final class RequestRouter implements RequestHandler {
     private boolean hasAnswered;
     private boolean endsAtItsNextQuestion;
     private boolean hasJoined;
+    private @Nullable HolderRelay relay;
 
     /** The client has been told that this is not its coordinator, and has not since asked here who is. */
     private final AtomicBoolean wasTurnedAway = new AtomicBoolean();
@@ -136,12 +142,13 @@ final class RequestRouter implements RequestHandler {
         var client = new ClientName(clientHost, clientId);
         FirstReads firstReads = shared.coordinator.firstReads();
         return switch (request) {
+            case ProduceRequest produce when relay != null && produce.acks() == 0 -> relay.pass(header, produce);
             case ProduceRequest produce
             when standsBy || shared.claim.isCutOff() ->
                 software == ClientSoftware.UNNAMED && ProduceHandler.isFromKafkajs(produce, clientId)
-                        ? sendAwayOnceItHasAsked()
+                        ? redirectKafkajs(header, produce, client)
                         : sendAway();
-            case ProduceRequest _ when endsAtItsNextQuestion -> sendAway();
+            case ProduceRequest _ when endsAtItsNextQuestion || relay != null -> sendAway();
             case FetchRequest _, ListOffsetsRequest _, OffsetsForLeaderEpochRequest _
             when shared.claim.isCutOff() -> sendAway();
             case InitProducerIdRequest producer
@@ -332,6 +339,19 @@ final class RequestRouter implements RequestHandler {
         return notTheLeader();
     }
 
+    private CompletableFuture<? extends ApiMessage> redirectKafkajs(
+            RequestHeader header, ProduceRequest request, ClientName client) {
+        if (request.acks() != 0 || endsAtItsNextQuestion) {
+            return sendAwayOnceItHasAsked();
+        }
+        if (shared.misdirected != null) {
+            shared.misdirected.add(client);
+            return sendAway();
+        }
+        relay = new HolderRelay(shared.claim::locate);
+        return relay.pass(header, request);
+    }
+
     /** P8: kafkajs asks for the leader on this very connection. If that ends first, it connects here again and begins with its batch. */
     private CompletableFuture<ApiMessage> sendAwayOnceItHasAsked() {
         endsAtItsNextQuestion = true;
@@ -356,6 +376,9 @@ final class RequestRouter implements RequestHandler {
     public void close() {
         Objects.requireNonNull(unconfirmedCounts.get()).cancel(false);
         producing.close();
+        if (relay != null) {
+            relay.close();
+        }
         fetchHandler.close();
         offsetsHandler.close();
     }

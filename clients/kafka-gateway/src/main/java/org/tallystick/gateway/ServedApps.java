@@ -17,6 +17,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.admin.TopicsOnFirstUse;
 import org.tallystick.gateway.claim.PeerGateways;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.groups.ClientName;
 import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ConnectionHandle;
@@ -59,6 +60,7 @@ public final class ServedApps implements RequestHandler.Source {
     private final PeerGateways peers;
     private final Map<AppId, RequestRouter.Shared> apps = new ConcurrentHashMap<>();
     private final CompletableFuture<ServedElsewhereException> stopped = new CompletableFuture<>();
+    private final MisdirectedClients misdirected = new MisdirectedClients();
     final GatewayMeters meters;
 
     public ServedApps(GatewayOptions options, Surroundings process) {
@@ -141,6 +143,11 @@ public final class ServedApps implements RequestHandler.Source {
         return isStranded(sharedBy(profile).app());
     }
 
+    @Override
+    public boolean mustBeResetOnce(String clientHost, String clientId) {
+        return misdirected.remove(new ClientName(clientHost, clientId));
+    }
+
     private static boolean isStranded(GatewayApp app) {
         return app.topics().isStranded() && !app.revoked().isDone();
     }
@@ -221,7 +228,8 @@ public final class ServedApps implements RequestHandler.Source {
                 claim,
                 new ProduceHandler(app, claim, thread, options.producerIdle()),
                 new GroupCoordinator(app, claim, thread),
-                new TopicsOnFirstUse(app));
+                new TopicsOnFirstUse(app),
+                options.loginPolicy() instanceof LoginPolicy.ByPassword ? misdirected : null);
         String name = app.name();
         meters.addApp(name, () -> holdsClaimOf(name));
         claim.lost().thenAccept(reason -> stopServing(profile, shared, reason));

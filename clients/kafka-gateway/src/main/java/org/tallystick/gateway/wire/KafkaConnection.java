@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -97,6 +98,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
     private volatile long heardAtNanos = System.nanoTime();
     private @Nullable RequestHandler requestHandler;
     private ClientSoftware software = ClientSoftware.UNNAMED;
+    private boolean hasAskedForVersions;
     private boolean isWorking;
     private boolean isPaused;
     private boolean isHangingUp;
@@ -322,10 +324,19 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
     /** After a closed connection kafka-python would go on as with a broker of version 0.8. kafkajs tries another only after a reset. */
     private ApiMessage turnAway(ApiVersionsRequest handshake) {
         if (handshake.version() == HANDSHAKE_VERSION_OF_KAFKAJS) {
-            channel.config().setOption(ChannelOption.SO_LINGER, 0);
-            channel.close();
+            reset();
         }
         return Apis.versions().setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+    }
+
+    /** It goes past TLS, whose farewell would make that an ordinary end. */
+    private void reset() {
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        channel.pipeline().firstContext().close();
+    }
+
+    private String clientHost() {
+        return "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
     }
 
     /** Such a login has no way to say what is wrong. */
@@ -366,11 +377,19 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         ClientProfile profile = login.profile();
         return switch (request) {
             case ApiVersionsRequest versions -> {
+                hasAskedForVersions = true;
                 software = ClientSoftware.named(versions.data().clientSoftwareName());
                 yield CompletableFuture.completedFuture(
                         profile != null && sessions.isStranded(profile) ? turnAway(versions) : Apis.versions());
             }
-            case SaslHandshakeRequest handshake -> CompletableFuture.completedFuture(login.begin(handshake));
+            case SaslHandshakeRequest handshake -> {
+                // kafkajs asks for the versions only where it goes on to ask for the leader.
+                if (!hasAskedForVersions
+                        && sessions.mustBeResetOnce(clientHost(), Objects.requireNonNullElse(header.clientId(), ""))) {
+                    reset();
+                }
+                yield CompletableFuture.completedFuture(login.begin(handshake));
+            }
             case SaslAuthenticateRequest attempt -> login.check(attempt.data().authBytes());
             default -> {
                 if (profile == null || memory == null) {
@@ -385,7 +404,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                             profile,
                             memory,
                             channel.eventLoop(),
-                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString(),
+                            clientHost(),
                             new ConnectionHandle(number, channel::close),
                             this);
                 }

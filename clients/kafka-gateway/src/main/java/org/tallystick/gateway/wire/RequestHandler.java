@@ -35,6 +35,11 @@ public interface RequestHandler {
             return false;
         }
 
+        /** Whether that client has sent a batch here that wanted no answer, and has yet to notice that another gateway serves its app. */
+        default boolean mustBeResetOnce(String clientHost, String clientId) {
+            return false;
+        }
+
         ProbeReport report();
 
         /** @param thread the connection's */
