@@ -13,9 +13,12 @@ import org.tallystick.client.model.TopicCreation;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.TopicPolicy;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Slice;
 
 /**
  * P8: completes an encrypted topic whose creator died before it had handed out the first key. Only a repeated creation adds that, and no Kafka
@@ -40,33 +43,63 @@ final class FirstKeys {
     /** @param logged completes if the batch is logged, which shows that there is a key */
     void onBatchFor(Topic topic, String user, CompletableFuture<?> logged) {
         if (topic.isEncrypted()
-                && !settled.contains(topic.name())
-                && mayComplete(topic, user)
+                && topic.owner().equals(app.member())
+                && app.hasItsMembersSecret()
                 && settled.add(topic.name())) {
-            var _ = thread.schedule(() -> completeUnless(logged, topic), PATIENCE_SECONDS, TimeUnit.SECONDS);
+            var _ = thread.schedule(() -> completeUnless(logged, topic, user), PATIENCE_SECONDS, TimeUnit.SECONDS);
         }
     }
 
-    /** A quorum can change the readers in the log. So another member gets the key only if a topic that was created on first use would have it too. */
-    private boolean mayComplete(Topic topic, String user) {
+    /** A quorum can change the readers in the log. So another member gets the key only by the operator's word, or by this app's signature. */
+    private CompletableFuture<Boolean> mayComplete(Topic topic, String user) {
         AppSet readers = topic.access().readers();
         boolean isAsOnFirstUse = app.policy().partitionsOnFirstUse() > 0
                 && !TopicPolicy.isForConnectors(topic.name())
                 && readers.equals(app.policy().readersFor(user));
-        return topic.owner().equals(app.member())
-                && app.hasItsMembersSecret()
-                && (isAsOnFirstUse || readers.isWithin(AppSet.of(app.member())));
+        if (isAsOnFirstUse || readers.isWithin(AppSet.of(app.member()))) {
+            return CompletableFuture.completedFuture(true);
+        }
+        // The client keeps the whole log from then on, so that is read only if the key is missing.
+        return app.client()
+                .governance()
+                .history()
+                .thenApply(log -> log.value().stream()
+                        .flatMap(range -> range.batches().stream())
+                        .filter(batch -> batch.height() == topic.createdAtHeight())
+                        .flatMap(batch -> batch.slices().stream())
+                        .filter(this::isSignedByThisApp)
+                        .flatMap(slice -> slice.records().toList().stream())
+                        .anyMatch(record -> creates(record, topic)));
     }
 
-    private void completeUnless(CompletableFuture<?> logged, Topic topic) {
+    private boolean isSignedByThisApp(Slice slice) {
+        return slice.publisher().app().equals(app.id())
+                && slice.authorship().isSignedByPublisher(app.client().roster().exchange(), slice.header());
+    }
+
+    private static boolean creates(byte[] record, Topic topic) {
+        try {
+            CreateTopic command = ByteReader.decode(record, CreateTopic::read);
+            return command.name().equals(topic.name())
+                    && command.isEncrypted()
+                    && topic.access().readers().equals(command.readers());
+        } catch (MalformedException anotherCommand) {
+            return false;
+        }
+    }
+
+    private void completeUnless(CompletableFuture<?> logged, Topic topic, String user) {
         if (logged.state() == Future.State.SUCCESS) {
             return;
         }
         var _ = app.client()
-                .listTopics()
-                .thenCompose(all -> !all.possiblyStale()
-                                && all.topics().stream().anyMatch(one -> one.firstPartition() == topic.firstPartition())
-                        ? createAgain(topic)
+                .governance()
+                .read(catalog -> catalog.topic(topic.name())
+                        .filter(found -> found.firstPartition() == topic.firstPartition())
+                        .map(found -> catalog.keys().grantsOf(found).isEmpty()))
+                .thenCompose(lacksAKey -> !lacksAKey.possiblyStale()
+                                && lacksAKey.value().isPresent()
+                        ? lacksAKey.value().get() ? complete(topic, user) : CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(
                                 new TimeoutException("No quorum confirms that it still exists.")))
                 .whenComplete((_, error) -> {
@@ -79,6 +112,16 @@ final class FirstKeys {
                                 () -> settled.remove(topic.name()), PAUSE_AFTER_A_FAILURE_SECONDS, TimeUnit.SECONDS);
                     }
                 });
+    }
+
+    private CompletableFuture<TopicCreation> complete(Topic topic, String user) {
+        return mayComplete(topic, user)
+                .thenCompose(
+                        may -> may
+                                ? createAgain(topic)
+                                : CompletableFuture.failedFuture(
+                                        new IllegalStateException(
+                                                "It has none, and this app has not named its readers. Whoever created it must do so again.")));
     }
 
     private CompletableFuture<TopicCreation> createAgain(Topic topic) {

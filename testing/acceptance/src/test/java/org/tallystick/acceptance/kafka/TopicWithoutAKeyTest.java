@@ -2,19 +2,23 @@ package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.promises.RawCommands;
 import org.tallystick.client.Governance;
+import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.Message;
-import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Topic;
 
 /** A motion leaves an encrypted topic as a creator does that dies halfway. */
 class TopicWithoutAKeyTest {
@@ -41,24 +45,81 @@ class TopicWithoutAKeyTest {
         }
     }
 
-    @KnownBug("GW-1502")
     @Test
-    void soItDoesIfTheOtherReaderIsTheOperatorsDefault(@TempDir Path folder) {
+    void soItDoesIfItsOwnAppHasSignedTheListOfReaders(@TempDir Path folder) throws IOException {
+        try (var rig = GatewayRig.withNodesInThisJvm(folder)) {
+            List.of(0, 1).forEach(rig::announceKey);
+            String own = rig.exchange.roster().memberName(0);
+            AppSet both = AppSet.of(own, rig.exchange.roster().memberName(1));
+            Path app = rig.newProfile(0, "sharer");
+            String signed = logCreationBy(app, own + ".signed", both);
+            String ofAnother = logCreationBy(rig.newProfile(0, "another"), own + ".another", both);
+            String moved = createWithoutAKey(rig, own + ".moved", both);
+            int port = GatewayRig.freePort();
+
+            try (var _ = rig.startGateway(
+                            port,
+                            app,
+                            "--readers",
+                            own + "," + rig.exchange.roster().memberName(1))
+                    .awaitOutput("ready:")) {
+                assertThatOnlyOneGetsAKey(rig, port, signed, List.of(ofAnother, moved));
+            }
+        }
+    }
+
+    /** On first use, such a topic is for the app alone. */
+    @Test
+    void theOperatorsReadersDoNotCountForATopicOfConnectors(@TempDir Path folder) {
         try (var rig = GatewayRig.withNodesInThisJvm(folder)) {
             List.of(0, 1).forEach(rig::announceKey);
             String own = rig.exchange.roster().memberName(0);
             String other = rig.exchange.roster().memberName(1);
-            String topic = createWithoutAKey(rig, own + ".shared", AppSet.of(own, other));
+            String usual = createWithoutAKey(rig, own + ".orders", AppSet.of(own, other));
+            String settings = createWithoutAKey(rig, own + ".connect-configs", AppSet.of(own, other));
             int port = GatewayRig.freePort();
-            try (var _ = rig.startGateway(port, rig.newProfile(0, "sharer"), "--readers", own + "," + other)
-                            .awaitOutput("ready:");
-                    var producer = rig.producer(
-                            "bootstrap.servers=127.0.0.1:" + port,
-                            "request.timeout.ms=10000",
-                            "delivery.timeout.ms=15000")) {
-                assertThat(producer.send(new ProducerRecord<>(topic, "pay"))).succeedsWithin(GatewayRig.PATIENCE);
+
+            try (var _ = rig.startGateway(
+                            port, rig.newProfile(0, "worker"), "--auto-create-topics=1 --readers", own + "," + other)
+                    .awaitOutput("ready:")) {
+                assertThatOnlyOneGetsAKey(rig, port, usual, List.of(settings));
             }
         }
+    }
+
+    private static void assertThatOnlyOneGetsAKey(GatewayRig rig, int port, String topic, List<String> others) {
+        String server = "bootstrap.servers=127.0.0.1:" + port;
+        var leaking = rig.producer(server);
+        try (var producer = rig.producer(server)) {
+            var leaks = others.stream()
+                    .map(other -> leaking.send(new ProducerRecord<>(other, "pay")))
+                    .toList();
+
+            assertThat(producer.send(new ProducerRecord<>(topic, "pay"))).succeedsWithin(GatewayRig.PATIENCE);
+
+            leaks.forEach(leak -> assertThat(leak).failsWithin(Duration.ofSeconds(5)));
+            assertThat(rig.client
+                            .governance()
+                            .read(catalog -> catalog.topics().stream()
+                                    .filter(one -> !catalog.keys().grantsOf(one).isEmpty())
+                                    .map(Topic::name)
+                                    .toList())
+                            .join()
+                            .value())
+                    .containsExactly(topic);
+        } finally {
+            leaking.close(Duration.ZERO);
+        }
+    }
+
+    /** That is all that an app leaves which dies halfway. */
+    private static String logCreationBy(Path app, String name, AppSet users) throws IOException {
+        CreateTopic command =
+                new CreateTopic(name, 1).with(new Access(users, users)).encrypted();
+        ClientProfile profile = ClientProfile.read(app);
+        RawCommands.log(
+                new Identity(profile.roster(), profile.credential(), profile.keys()), List.of(command.encode()));
+        return name;
     }
 
     private static String createWithoutAKey(GatewayRig rig, String name, AppSet users) {

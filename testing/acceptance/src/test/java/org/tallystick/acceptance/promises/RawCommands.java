@@ -25,7 +25,7 @@ import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
 /** Puts any bytes into the governance log, as a client with no scruples would. */
-final class RawCommands implements ConnectionHandler {
+public final class RawCommands implements ConnectionHandler {
     private final ToNode.Publish request;
     private final CompletableFuture<ToClient> logged = new CompletableFuture<>();
 
@@ -34,7 +34,7 @@ final class RawCommands implements ConnectionHandler {
     }
 
     /** The app must be new to the log. */
-    static void log(Identity app, List<byte[]> commands) {
+    public static void log(Identity app, List<byte[]> commands) {
         var records = Records.of(commands);
         AppId id = app.credential().app();
         var header = new SliceHeader(
