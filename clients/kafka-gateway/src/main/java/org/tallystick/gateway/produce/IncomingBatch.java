@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.wire.PlainCopies;
 import org.tallystick.gateway.wire.UnpackingAllowance;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.governance.Topic;
@@ -37,6 +38,7 @@ import org.tallystick.ledger.log.Limits;
  * @param contents empty if it was not unpacked
  * @param refusal why not. Its producer may send it again under the same numbers, whole or split, so those still count
  * @param mayChange whether its client may have sent these records before with other timestamps, or to other partitions
+ * @param namesAllOrigins whether each record is a dead letter that {@linkplain PlainCopies#namesItsOrigin names its origin}
  */
 record IncomingBatch(
         long producerId,
@@ -46,7 +48,8 @@ record IncomingBatch(
         int bytes,
         ClientSoftware sender,
         @Nullable ApiException refusal,
-        boolean mayChange) {
+        boolean mayChange,
+        boolean namesAllOrigins) {
     /** Bounds what a few compressed bytes can unpack to. */
     static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
 
@@ -71,12 +74,22 @@ record IncomingBatch(
             int bytes,
             ClientSoftware sender,
             @Nullable ApiException refusal) {
-        this(producerId, epoch, firstSequence, contents, bytes, sender, refusal, sender == ClientSoftware.UNNAMED);
+        this(
+                producerId,
+                epoch,
+                firstSequence,
+                contents,
+                bytes,
+                sender,
+                refusal,
+                sender == ClientSoftware.UNNAMED,
+                false);
     }
 
     IncomingBatch from(UnnamedLibrary library) {
         return library == UnnamedLibrary.PYTHON
-                ? new IncomingBatch(producerId, epoch, firstSequence, contents, bytes, sender, refusal, false)
+                ? new IncomingBatch(
+                        producerId, epoch, firstSequence, contents, bytes, sender, refusal, false, namesAllOrigins)
                 : this;
     }
 
@@ -186,6 +199,7 @@ record IncomingBatch(
         int bytes = body.remaining() + count * BYTES_AROUND_A_RECORD + (int) headers * BYTES_AROUND_A_HEADER;
         onGrowth.accept(bytes - body.remaining());
         var contents = new ArrayList<Content>(count);
+        boolean namesAllOrigins = true;
         for (int i = 0; i < count; i++) {
             DefaultRecord record = DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null);
             if (record.timestamp() > latestMillis) {
@@ -209,12 +223,21 @@ record IncomingBatch(
                         new InvalidRecordException("A header's name must be UTF-8, without a replacement character."));
             }
             contents.add(content);
+            namesAllOrigins = namesAllOrigins && PlainCopies.namesItsOrigin(record);
         }
         if (body.hasRemaining()) {
             throw new InvalidRecordException("A batch has more records than it says.");
         }
         return new IncomingBatch(
-                producerOf(batch), batch.producerEpoch(), batch.baseSequence(), contents, bytes, sender, null);
+                producerOf(batch),
+                batch.producerEpoch(),
+                batch.baseSequence(),
+                contents,
+                bytes,
+                sender,
+                null,
+                sender == ClientSoftware.UNNAMED,
+                namesAllOrigins);
     }
 
     /** Kafka's parser puts that character for bytes that are not UTF-8, so two names would be logged as one. */

@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.utils.Utils;
@@ -88,30 +89,44 @@ public final class PlainCopies {
         return app.hasItsMembersSecret() && client.matches() ? Optional.of(client.group(1)) : Optional.empty();
     }
 
-    /** @throws PolicyViolationException if the topic is plain, and one of them may be a framework's copy of an encrypted record */
-    public static void requireNoneIn(List<Content> records, Topic topic, String clientId, GatewayApp app) {
+    /**
+     * A record may bear the headers of earlier failures. So any of them can show that it is secret, and only a new one that it is not.
+     *
+     * @param nameAllOrigins see {@link #namesItsOrigin}
+     * @throws PolicyViolationException if the topic is plain, and one of them may be a framework's copy of an encrypted record
+     */
+    public static void requireNoneIn(
+            List<Content> records, boolean nameAllOrigins, Topic topic, String clientId, GatewayApp app) {
         if (!isExposed(topic, app)) {
             return;
         }
         Matcher derived = OF_SPRING.matcher(topic.name());
-        boolean isSecretUnlessItSays = clientId.startsWith(CONNECTS_DEAD_LETTERS)
-                ? mayReadSecrets(app)
+        boolean mayBeSecret = clientId.startsWith(CONNECTS_DEAD_LETTERS)
+                ? !nameAllOrigins && mayReadSecrets(app)
                 : derived.matches() && isSecret(derived.group(1), app);
-        for (Content record : records) {
-            if (originOf(record).map(origin -> isSecret(origin, app)).orElse(isSecretUnlessItSays)) {
-                throw refusalOf(topic);
-            }
+        if (mayBeSecret || records.stream().anyMatch(record -> namesASecretOrigin(record, app))) {
+            throw refusalOf(topic);
         }
     }
 
-    private static Optional<String> originOf(Content record) {
+    /** Whether such a header was added after the record was last fetched. Connect copies all headers, which end with the gateway's, and then adds its own. */
+    public static boolean namesItsOrigin(Record record) {
+        boolean isNamed = false;
+        for (var header : record.headers()) {
+            isNamed = !VerifiedHeaders.isReserved(header.key())
+                    && (isNamed || (ORIGINS.contains(header.key()) && header.value() != null));
+        }
+        return isNamed;
+    }
+
+    private static boolean namesASecretOrigin(Content record, GatewayApp app) {
         for (var header : record.headers()) {
             byte[] value = header.value();
-            if (value != null && ORIGINS.contains(header.name())) {
-                return Optional.of(Utils.utf8(value));
+            if (value != null && ORIGINS.contains(header.name()) && isSecret(Utils.utf8(value), app)) {
+                return true;
             }
         }
-        return Optional.empty();
+        return false;
     }
 
     private static boolean isSecret(String name, GatewayApp app) {

@@ -111,6 +111,33 @@ class PlainCopiesTest {
     }
 
     @Test
+    void theHeaderOfAnEarlierFailureExcusesNone() throws Exception {
+        rig.client.createTopic("old-letters", 1).join();
+        byte[] fetched = Utils.utf8("0");
+        var letter = new ProducerRecord<String, String>("old-letters", "failed twice");
+        letter.headers().add("__connect.errors.topic", Utils.utf8("news")).add("tallystick.chain-hash", fetched);
+        assertThatItIsRefused(copyOf(letter, "old-letters", "secrets"), OF_CONNECT);
+        assertThatItIsRefused(copyOf(letter, "old-letters"), OF_CONNECT);
+        assertThatItIsRefused(copyOf(letter, "secrets-dlt"));
+
+        send(copyOf(letter, "old-letters", "news"), OF_CONNECT);
+        assertThat(rig.log("old-letters")).hasSize(1);
+    }
+
+    private static ProducerRecord<String, String> copyOf(
+            ProducerRecord<String, String> letter, String topic, String... origins) {
+        var copy = new ProducerRecord<String, String>(
+                topic,
+                null,
+                null,
+                null,
+                letter.value(),
+                List.of(letter.headers().toArray()));
+        List.of(origins).forEach(origin -> copy.headers().add("__connect.errors.topic", Utils.utf8(origin)));
+        return copy;
+    }
+
+    @Test
     void aNewTopicForConnectorsIsEncryptedAndTakesAMirrorMakerOnlyIfItSaysWhetherItCopiesAbortedRecords()
             throws Exception {
         String name = "mirror-connect-configs";
