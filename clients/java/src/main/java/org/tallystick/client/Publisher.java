@@ -148,6 +148,14 @@ public final class Publisher implements AutoCloseable {
         return client.call(() -> engine().nextSequence(partition));
     }
 
+    /**
+     * For a publisher that was given its session. What it sends to that partition afterwards has the next one, so that {@link
+     * org.tallystick.client.model.Message#session} shows where that began.
+     */
+    public CompletableFuture<Void> beginSession(TopicPartition partition) {
+        return client.call(() -> engine().beginSession(partition));
+    }
+
     /** The state of its send controllers, for an application's own metrics. */
     public CompletableFuture<List<ControlState>> controls() {
         return client.call(() -> CompletableFuture.completedFuture(engine().controls()));

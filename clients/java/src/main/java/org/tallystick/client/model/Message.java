@@ -22,6 +22,7 @@ public final class Message {
     private final PublisherId publisher;
     private final Roster roster;
     private final int epoch;
+    private final long session;
     private final long sequence;
     private final ByteBuffer record;
     private final Source source;
@@ -44,10 +45,24 @@ public final class Message {
             long sequence,
             ByteBuffer record,
             Source source) {
+        this(after, publisher, roster, epoch, 0, sequence, record, source);
+    }
+
+    /** @param session that of its slice */
+    public Message(
+            Position after,
+            PublisherId publisher,
+            Roster roster,
+            int epoch,
+            long session,
+            long sequence,
+            ByteBuffer record,
+            Source source) {
         this.after = after;
         this.publisher = publisher;
         this.roster = roster;
         this.epoch = epoch;
+        this.session = session;
         this.sequence = sequence;
         this.record = record;
         this.source = source;
@@ -59,6 +74,7 @@ public final class Message {
         this.publisher = sealed.publisher;
         this.roster = sealed.roster;
         this.epoch = sealed.epoch;
+        this.session = sealed.session;
         this.sequence = sealed.sequence;
         this.record = sealed.record;
         this.source = sealed.source;
@@ -123,6 +139,11 @@ public final class Message {
 
     public long sequence() {
         return sequence;
+    }
+
+    /** The one in which its publisher signed it. Under one ID it never falls in a partition. */
+    public long session() {
+        return session;
     }
 
     public int sourceMember() {

@@ -77,7 +77,11 @@ final class LogSearch implements MessageHandler {
         }
         if (!result.isDone() && mayBeOfARun(message.publisher(), app)) {
             PublisherId id = message.publisher();
-            found.add(new SharedIds.Id(id.instance(), id.expiresAtMillis()), message.sequence(), message.content());
+            found.add(
+                    new SharedIds.Id(id.instance(), id.expiresAtMillis()),
+                    message.session(),
+                    message.sequence(),
+                    message.content());
         }
         if (message.offset() + 1 >= endOffset) {
             result.complete(Optional.of(found));

@@ -464,7 +464,10 @@ final class ProducerState {
         boolean mayBeAnothers = inDoubt.doubt.hasLostHolder() && run.mayHaveEndedUnseen();
         if (searchedFor(inDoubt, batch)
                 .filter(logged -> !logged.wouldBeDoubledBy(placed) && !logged.conflictsWith(placed))
-                .filter(logged -> !mayBeAnothers || logged.countUsedNumbers(placed) == 0)
+                .filter(logged -> !mayBeAnothers
+                        || (run.isContested()
+                                ? logged.countUsedNumbers(placed) == 0
+                                : logged.showsNoHandoverSince(run.firstSequence, placed)))
                 .isEmpty()) {
             inDoubt.isBeyondSearch = true;
             inDoubt.requireNew(batch, arrivedAtMillis);

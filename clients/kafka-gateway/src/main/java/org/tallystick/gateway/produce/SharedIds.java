@@ -53,9 +53,6 @@ final class SharedIds {
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** The client library uses up a session at each refusal. */
-    private static final long SESSIONS_PER_TERM = 1 << 20;
-
     record Id(long instance, long expiresAtMillis) {
         /** No member's clock can still take it for valid. */
         boolean isLongExpiredAt(long nowMillis) {
@@ -69,6 +66,7 @@ final class SharedIds {
         final StepQueue takers = new StepQueue(thread);
         int waiting;
         long usedAt;
+        long handovers;
 
         long heldSinceNanos;
         boolean differsFromTheLog;
@@ -81,7 +79,8 @@ final class SharedIds {
         }
 
         boolean isUsable() {
-            return holder == null || (holder.isCertain() && !differsFromTheLog && !isKept());
+            return holder == null
+                    || (holder.isCertain() && !differsFromTheLog && !isKept() && handovers < RunSessions.MAX_HANDOVERS);
         }
 
         boolean isKept() {
@@ -199,7 +198,7 @@ final class SharedIds {
         slot.usedAt = ++uses;
         return slot.takers
                 .then(() -> {
-                    if (slot.isKept()) {
+                    if (slot.isKept() || slot.handovers == RunSessions.MAX_HANDOVERS) {
                         return beginRun(partition, position, isNewcomer, begin);
                     }
                     SequenceRun last = slot.holder;
@@ -213,13 +212,24 @@ final class SharedIds {
                         if (!slot.isUsable()) {
                             throw tryAgain();
                         }
-                        slot.heldSinceNanos = System.nanoTime();
-                        slot.holder = new SequenceRun(
-                                slot.id, position, last == null ? 0 : last.sequenceAt(last.sentUpTo()), true);
-                        return begin.apply(slot.holder);
+                        return markHandover(partition, slot).thenCompose(_ -> {
+                            slot.heldSinceNanos = System.nanoTime();
+                            slot.holder = new SequenceRun(
+                                    slot.id, position, last == null ? 0 : last.sequenceAt(last.sentUpTo()), true);
+                            return begin.apply(slot.holder);
+                        });
                     });
                 })
                 .whenComplete((_, _) -> slot.waiting--);
+    }
+
+    private CompletableFuture<Void> markHandover(TopicPartition partition, Slot slot) {
+        Publisher publisher = publisherOf(slot.id, true);
+        if (slot.holder == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        slot.handovers++;
+        return Futures.on(thread, publisher.beginSession(partition));
     }
 
     /**
@@ -338,9 +348,14 @@ final class SharedIds {
 
     /** Its session follows from the claim and not from the clock, so a gateway that has been replaced can never outbid its successor. */
     Publisher publisherOf(Id id) {
+        return publisherOf(id, false);
+    }
+
+    /** @param hasDrawnIt counts only at the first call, which for such an ID comes before its first run */
+    private Publisher publisherOf(Id id, boolean hasDrawnIt) {
         return publishers.computeIfAbsent(id, _ -> {
-            Publisher publisher = client.newPublisher(
-                    PublisherOptions.DEFAULT.withId(id.instance, id.expiresAtMillis, claim.term() * SESSIONS_PER_TERM));
+            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT.withId(
+                    id.instance, id.expiresAtMillis, RunSessions.firstOf(claim.term(), hasDrawnIt)));
             publisher.limitRecoveries(recoveryLimit);
             return publisher;
         });
@@ -357,6 +372,6 @@ final class SharedIds {
 
     /** If so, no slice of an earlier gateway can follow it under that ID in that partition. */
     boolean isOwn(Receipt receipt) {
-        return receipt.proof().header().session() / SESSIONS_PER_TERM == claim.term();
+        return RunSessions.termOf(receipt.proof().header().session()) == claim.term();
     }
 }

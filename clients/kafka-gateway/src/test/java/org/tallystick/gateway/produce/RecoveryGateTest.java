@@ -32,7 +32,7 @@ class RecoveryGateTest implements RecoveryGate.Holder {
 
     @Test
     void itIsSignedAgainOnlyOnceTheClaimIsWritten() {
-        logged.add(OWN, 0, RECORD);
+        logged.add(OWN, 1, 0, RECORD);
         assertThat(gate.latestToSignFor(1, 2)).as("in another group").isEqualTo(2);
 
         assertThat(allowedAfterTheWrite()).isEqualTo(2);
@@ -42,7 +42,7 @@ class RecoveryGateTest implements RecoveryGate.Holder {
     @Test
     void theGatewayStopsIfTheRecordHasComeBackUnderALostRun() {
         sending.complete(new BatchOutcome(0, List.of(), ClientException.outcomeUnknown("It timed out")));
-        logged.add(new SharedIds.Id(2, 1), 0, RECORD);
+        logged.add(new SharedIds.Id(2, 1), 1, 0, RECORD);
 
         assertThat(allowedAfterTheWrite()).isEqualTo(1);
         assertThat(isAbandoned).isTrue();

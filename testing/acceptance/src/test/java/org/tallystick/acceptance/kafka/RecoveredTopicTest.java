@@ -49,7 +49,7 @@ import org.tallystick.node.local.LocalNode;
 @Tag("split")
 @SuppressWarnings("NullAway.Init")
 class RecoveredTopicTest {
-    private static final long FIRST_GATEWAYS_SESSION = ((1L << 39) + 1) << 20;
+    private static final long FIRST_GATEWAYS_SESSION = (((1L << 39) + 1) << 20) + (1 << 19);
 
     @TempDir
     Path folder;
@@ -149,6 +149,25 @@ class RecoveredTopicTest {
         assertThat(produce(2, 0, 1, "pay 100")).isEqualTo("UNKNOWN_SERVER_ERROR");
         assertThat(produce(1, 0, 19, "busy 19")).isEqualTo("19");
         assertThat(rig.log("orders")).hasSize(22);
+    }
+
+    /** The second producer has taken the first one's ID over. */
+    @Test
+    void aLoggedBatchOfAShortRunIsAcknowledgedByTheNextGateway() throws Exception {
+        assertThat(produce(1, 0, 0, "a")).isEqualTo("0");
+        assertThat(produce(2, 0, 0, "b")).isEqualTo("1");
+        assertThat(produce(2, 0, 1, "c")).isEqualTo("2");
+        gateway.close();
+        backUp(rig);
+        restoreAndRecover(rig);
+        startGateway();
+
+        assertThat(produce(2, 0, 1, "c")).isEqualTo("2");
+        assertThat(produce(2, 0, 2, "d")).isEqualTo("3");
+        List<Message> log = rig.log("orders");
+        assertThat(log).map(Message::text).containsExactly("a", "b", "c", "d");
+        assertThat(log).map(Message::publisher).containsOnly(log.getFirst().publisher());
+        assertThat(log.get(1).session()).isEqualTo(log.getFirst().session() + 1);
     }
 
     /** The outage is longer than the minute for which retries are recognised here, and the minute by which clocks may differ. */

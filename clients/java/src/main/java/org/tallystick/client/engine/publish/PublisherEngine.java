@@ -334,6 +334,26 @@ public final class PublisherEngine {
         return result;
     }
 
+    public CompletableFuture<Void> beginSession(TopicPartition partition) {
+        if (!ids.isSessionFixed()) {
+            return CompletableFuture.failedFuture(
+                    new IllegalStateException("Only a publisher that was given its session can begin another."));
+        }
+        var result = new CompletableFuture<Void>();
+        topics.locate(
+                partition,
+                place -> {
+                    if (stoppedBy != null) {
+                        result.completeExceptionally(stoppedBy);
+                    } else {
+                        sender(place.group()).sequencer(place.partition()).beginSession();
+                        result.complete(null);
+                    }
+                },
+                result::completeExceptionally);
+        return result;
+    }
+
     private void askForSequence(int group, int partition, long deadlineMicros, CompletableFuture<Long> result) {
         if (stoppedBy != null) {
             result.completeExceptionally(stoppedBy);

@@ -80,6 +80,13 @@ public final class MessageIterator {
 
     private Message message(Position after, int epoch, Slice slice, int index) {
         return new Message(
-                after, slice.publisher(), roster, epoch, slice.firstSequence() + index, records.get(index), source);
+                after,
+                slice.publisher(),
+                roster,
+                epoch,
+                slice.session(),
+                slice.firstSequence() + index,
+                records.get(index),
+                source);
     }
 }

@@ -158,6 +158,9 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     private boolean hasCut;
 
+    /** How many the application has asked for. */
+    private long begunSessions;
+
     /** The last recovery before the batch that proved {@link #provenNextSequence}. */
     private long provenInRecovery;
 
@@ -360,7 +363,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     public InFlightSlice<M> cut(int roomBytes, int bodyBytes) {
         if (!hasCut) {
             hasCut = true;
-            session = ids.firstSession();
+            session = ids.firstSession() + begunSessions;
             hasSuccessor = provenSession > session
                     && ids.isOfASuccessor(provenSession, provenSessionMillis, provenSessionLevel);
         }
@@ -402,6 +405,12 @@ public final class Sequencer<M extends OutgoingRecord> {
             nextSequence = header.nextSequence();
         }
         return slice;
+    }
+
+    /** The slices that are cut from now on are of the next session. */
+    public void beginSession() {
+        begunSessions++;
+        leaveSession();
     }
 
     private void leaveSession() {
