@@ -582,7 +582,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1404](bug-conn-1404.md) | CONN-1404: a standby whose clock was behind called a logged kafkajs retry out of order |
 | [bug-conn-1405](bug-conn-1405.md) | CONN-1405: after a recovery, Python's idempotent producers failed every record without a key |
 | [bug-gw-1501](bug-gw-1501.md) | GW-1501: after a long outage, a Java producer without idempotence failed its sends for 20 s more |
-| [bug-gw-1502](bug-gw-1502.md) | GW-1502: a shared encrypted topic whose creator died stays without a key (open) |
+| [bug-gw-1502](bug-gw-1502.md) | GW-1502: a shared encrypted topic whose creator died stayed without a key |
+| [bug-gw-1655](bug-gw-1655.md) | GW-1655: a kafkajs producer with `acks=0` lost its records at a standby |
+| [bug-conn-1603](bug-conn-1603.md) | CONN-1603: an older origin header let an encrypted record into a plain dead-letter topic |
 | [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |
 | [bug-gw-1504](bug-gw-1504.md) | GW-1504: a kafkajs producer stayed with a gateway that sent it away |
 | [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic |

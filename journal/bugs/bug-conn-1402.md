@@ -13,3 +13,5 @@ Any other readers were named in a call that got no answer, and its caller must r
 **Cost.** Such a slow first batch causes a few readings of the governance log.
 
 **Test.** `TopicWithoutAKeyTest` fails without the fix.
+
+The operator's readers do not count for a topic of connectors, which on first use is for its app alone. `#theOperatorsReadersDoNotCountForATopicOfConnectors` fails without that rule. [GW-1502](bug-gw-1502.md) adds the readers that the gateway's app has signed.

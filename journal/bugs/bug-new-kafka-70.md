@@ -64,6 +64,24 @@ They also fail if the gateway was replaced while a logged batch was unacknowledg
 **A new producer in doubt.** One run of `LostRunsTest` failed the batch of a producer that had got its ID after the recovery. That whole test took 13 s, so most likely the claim was still valid from before the outage when the ID was given out, and lapsed just afterwards.
 An ID now waits for a new look at the claim, which costs a producer's start one round trip.
 
+## Sessions show where an ID was passed on
+
+[CORE-1405](bug-core-1405.md) was a logged batch of a short run, which the next gateway could not tell from another producer's equal one. Only the claim said that an ID had been passed on, and a recovery can lose that and keep the partition.
+
+Now the partition says it too. A gateway begins the next session whenever it passes an ID on, and uses the upper half of its term's sessions only for the IDs that it has drawn. `RunSessions` has the rule by which the search then knows a run's records. No stored bytes change their form, and an earlier release's slices stay in doubt.
+
+| Weighed | Why not |
+|---|---|
+| Keep the ID after fewer than 16 batches | That only narrows it, and the first four producers would use the kept IDs up. |
+| Only compare the sessions of the run's first record and the batch | A run that sent nothing, or a lost successor, would let another producer's records pass. |
+| Store the session with the run | An earlier release could not take over from that claim. |
+
+A batch is still in doubt if its run has changed its session, by an earlier takeover or a refusal, and does not keep its ID.
+
+**Cost.** The library has two more calls, `Publisher.beginSession` and `Message.session`, and a message takes 8 more bytes of memory.
+
+**Tests.** `RecoveredTopicTest#aLoggedBatchOfAShortRunIsAcknowledgedByTheNextGateway` fails without it. `LoggedRecordsTest` has the cases that must stay in doubt.
+
 ## Why the rest cannot cost only time
 
 Take a gateway that starts after a recovery of the claim's group, and a producer's next batch for a topic in another group. In one run nothing was lost, and the batch is new. In the other a lost gateway had begun a run for it under a random ID, and a member still holds that slice.
