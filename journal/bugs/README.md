@@ -585,6 +585,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1502](bug-gw-1502.md) | GW-1502: a shared encrypted topic whose creator died stayed without a key |
 | [bug-gw-1655](bug-gw-1655.md) | GW-1655: a kafkajs producer with `acks=0` lost its records at a standby |
 | [bug-conn-1603](bug-conn-1603.md) | CONN-1603: an older origin header let an encrypted record into a plain dead-letter topic |
+| [bug-conn-1604](bug-conn-1604.md) | CONN-1604: a rival made a Connect sink drop the dead letters of a plain topic |
+| [bug-conn-1605](bug-conn-1605.md) | CONN-1605: a rival's record killed a Streams job that only copied bytes |
 | [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |
 | [bug-gw-1504](bug-gw-1504.md) | GW-1504: a kafkajs producer stayed with a gateway that sent it away |
 | [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic |

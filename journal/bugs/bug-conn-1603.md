@@ -6,9 +6,11 @@
 
 **Cause.** The gateway believed the first such header. Connect copies a record's headers and adds its own behind them, and without context headers it adds none.
 
-**Fix.** Any such header that names an encrypted topic has the batch refused. One that names a plain topic excuses Connect's dead letter only if it follows the gateway's own headers, with which every fetched record ends. So it was added since the last fetch.
-No header excuses a record for a plain topic that is named as Spring's retry or dead-letter topic of an encrypted one.
+**Fix.** The gateway's own headers now say whether a fetched record is of an encrypted topic, and frameworks copy those too. `CopySource` reads them. Connect's dead letter of such a record is refused whatever else it bears.
+Where nothing shows the source, any origin header that names an encrypted topic has the batch refused, and none excuses a record for Spring's retry or dead-letter topic of an encrypted one.
 
-**Cost.** A plain topic's record that still names an encrypted origin is refused as a dead letter, also where a newer header follows.
+A first fix believed only an origin header that followed the gateway's. That stopped the leak, and left [CONN-1604](bug-conn-1604.md).
+
+**Cost.** A record of an encrypted topic has one more header, `tallystick.decrypted`. One that a gateway of an earlier release has served passes for plain, as all did there.
 
 **Test.** `PlainCopiesTest#theHeaderOfAnEarlierFailureExcusesNone` fails without the fix.

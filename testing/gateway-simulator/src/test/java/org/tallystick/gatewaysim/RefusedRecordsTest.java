@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -38,6 +39,29 @@ class RefusedRecordsTest extends GatewayStory {
 
         assertThat(produce(gateway, withHeaders(List.of(altered)))).isEqualTo(Errors.INVALID_RECORD);
         assertThat(produce(gateway, withHeaders(List.of("gebühr")))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void butNotACopyOfOneThatAGatewayHasServedWithSuchAName() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+
+        assertThat(produce(gateway, withHeaders(List.of("gr\uFFFDn", "tallystick.chain-hash"))))
+                .isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void oneWithATimestampThatConsumersMayBeShownIsTakenALittleLater() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+        long stampMillis =
+                simulation.world.trueDateMillis() + Duration.ofSeconds(3650).toMillis();
+        Supplier<ProduceRequestData> copy = () -> SimulatedProducer.requestFor(
+                TOPIC, 0, MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(stampMillis, new byte[1])));
+
+        assertThat(produce(gateway, copy.get())).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        pass(Duration.ofMinutes(1));
+        assertThat(produce(gateway, copy.get())).isEqualTo(Errors.NONE);
     }
 
     private static ProduceRequestData withHeaders(List<String> names) {

@@ -30,6 +30,8 @@ public final class Message {
     /** What its content is decoded from. It is the record, unless the topic is encrypted. */
     private final ByteBuffer plain;
 
+    private final boolean isOpened;
+
     // A race only decodes twice, because a Content is safely published by its final fields.
     private @Nullable Content content;
 
@@ -67,6 +69,7 @@ public final class Message {
         this.record = record;
         this.source = source;
         this.plain = record;
+        this.isOpened = false;
     }
 
     private Message(Message sealed, byte[] plain) {
@@ -79,11 +82,17 @@ public final class Message {
         this.record = sealed.record;
         this.source = sealed.source;
         this.plain = ByteBuffer.wrap(plain);
+        this.isOpened = true;
     }
 
     /** @throws MalformedException if its record is not encrypted */
     public SealedRecord sealedRecord() {
         return SealedRecord.decode(record);
+    }
+
+    /** Whether it is of an encrypted topic, and has been opened. */
+    public boolean isOpened() {
+        return isOpened;
     }
 
     /** The same message of an encrypted topic, with what its record opens as. */

@@ -50,7 +50,8 @@ final class OutgoingBatch {
         if (verifiedFor == null
                 || !verifiedFor.chainHash().equals(message.chainHash())
                 || !verifiedFor.publisher().equals(message.publisher())
-                || verifiedFor.possiblyStale() != message.possiblyStale()) {
+                || verifiedFor.possiblyStale() != message.possiblyStale()
+                || verifiedFor.isOpened() != message.isOpened()) {
             verifiedFor = message;
             verified = verifiedHeaders(
                     message.publisherMember(),
@@ -58,6 +59,9 @@ final class OutgoingBatch {
                     message.timeMillis(),
                     message.chainHash(),
                     message.possiblyStale());
+            if (message.isOpened()) {
+                verified.addFirst(new RecordHeader(VerifiedHeaders.DECRYPTED, (byte[]) null));
+            }
         }
         long recovery = LeaderSchedule.recoveryOf(message.positionAfter().view());
         // Not through the message, which would keep what it has unpacked.

@@ -1,6 +1,8 @@
 package org.tallystick.gateway.produce;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
@@ -33,16 +35,33 @@ final class ClaimedSizes {
         ByteBuffer in = records.slice();
         long headers = 0;
         for (int i = 0; i < count; i++) {
-            ByteBuffer record = take(in, ByteUtils.readVarint(in));
-            // Its attributes, timestamp, offset, key and value.
-            record.get();
-            ByteUtils.readVarlong(record);
-            ByteUtils.readVarint(record);
-            skip(record, Math.max(0, ByteUtils.readVarint(record)));
-            skip(record, Math.max(0, ByteUtils.readVarint(record)));
-            headers += Math.max(0, ByteUtils.readVarint(record));
+            headers += Math.max(0, ByteUtils.readVarint(takeUpToHeaders(in)));
         }
         return headers;
+    }
+
+    static boolean areHeaderNamesUtf8(ByteBuffer oneRecord) {
+        ByteBuffer in = takeUpToHeaders(oneRecord.slice());
+        try {
+            for (int left = ByteUtils.readVarint(in); left > 0; left--) {
+                var _ = StandardCharsets.UTF_8.newDecoder().decode(take(in, ByteUtils.readVarint(in)));
+                skip(in, Math.max(0, ByteUtils.readVarint(in)));
+            }
+            return true;
+        } catch (CharacterCodingException e) {
+            return false;
+        }
+    }
+
+    /** Takes one record, and moves past its attributes, timestamp, offset, key and value. */
+    private static ByteBuffer takeUpToHeaders(ByteBuffer in) {
+        ByteBuffer record = take(in, ByteUtils.readVarint(in));
+        record.get();
+        ByteUtils.readVarlong(record);
+        ByteUtils.readVarint(record);
+        skip(record, Math.max(0, ByteUtils.readVarint(record)));
+        skip(record, Math.max(0, ByteUtils.readVarint(record)));
+        return record;
     }
 
     private static ByteBuffer take(ByteBuffer in, int length) {

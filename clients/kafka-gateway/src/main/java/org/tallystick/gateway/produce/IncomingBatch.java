@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.gateway.wire.ClientSoftware;
-import org.tallystick.gateway.wire.PlainCopies;
+import org.tallystick.gateway.wire.CopySource;
+import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.UnpackingAllowance;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.governance.Topic;
@@ -38,7 +41,7 @@ import org.tallystick.ledger.log.Limits;
  * @param contents empty if it was not unpacked
  * @param refusal why not. Its producer may send it again under the same numbers, whole or split, so those still count
  * @param mayChange whether its client may have sent these records before with other timestamps, or to other partitions
- * @param namesAllOrigins whether each record is a dead letter that {@linkplain PlainCopies#namesItsOrigin names its origin}
+ * @param sources one for each of the contents
  */
 record IncomingBatch(
         long producerId,
@@ -49,7 +52,7 @@ record IncomingBatch(
         ClientSoftware sender,
         @Nullable ApiException refusal,
         boolean mayChange,
-        boolean namesAllOrigins) {
+        List<CopySource> sources) {
     /** Bounds what a few compressed bytes can unpack to. */
     static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
 
@@ -83,13 +86,12 @@ record IncomingBatch(
                 sender,
                 refusal,
                 sender == ClientSoftware.UNNAMED,
-                false);
+                Collections.nCopies(contents.size(), CopySource.UNKNOWN));
     }
 
     IncomingBatch from(UnnamedLibrary library) {
         return library == UnnamedLibrary.PYTHON
-                ? new IncomingBatch(
-                        producerId, epoch, firstSequence, contents, bytes, sender, refusal, false, namesAllOrigins)
+                ? new IncomingBatch(producerId, epoch, firstSequence, contents, bytes, sender, refusal, false, sources)
                 : this;
     }
 
@@ -199,16 +201,12 @@ record IncomingBatch(
         int bytes = body.remaining() + count * BYTES_AROUND_A_RECORD + (int) headers * BYTES_AROUND_A_HEADER;
         onGrowth.accept(bytes - body.remaining());
         var contents = new ArrayList<Content>(count);
-        boolean namesAllOrigins = true;
+        var sources = new ArrayList<CopySource>(count);
         for (int i = 0; i < count; i++) {
+            int start = body.position();
             DefaultRecord record = DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null);
             if (record.timestamp() > latestMillis) {
-                return refused(
-                        batch,
-                        sender,
-                        new InvalidTimestampException(
-                                "A timestamp is in milliseconds since 1970, and " + record.timestamp()
-                                        + " is further ahead than the gateway's --timestamp-lead allows."));
+                return refused(batch, sender, tooFarAhead(record.timestamp(), latestMillis));
             }
             Content content = contentOf(record);
             if (content.headers().size() > Content.MAX_HEADERS) {
@@ -216,14 +214,19 @@ record IncomingBatch(
                 // end.
                 return refused(batch, sender, new InvalidRecordException("A record may have 1,024 headers."));
             }
-            if (hasAlteredName(content)) {
+            CopySource source = CopySource.of(record.headers());
+            // A native publisher may put that character in a name, and a job must be able to copy what it has been
+            // served.
+            if (mayHaveAlteredName(content)
+                    && (source == CopySource.UNKNOWN
+                            || !ClaimedSizes.areHeaderNamesUtf8(body.slice(start, body.position() - start)))) {
                 return refused(
                         batch,
                         sender,
                         new InvalidRecordException("A header's name must be UTF-8, without a replacement character."));
             }
             contents.add(content);
-            namesAllOrigins = namesAllOrigins && PlainCopies.namesItsOrigin(record);
+            sources.add(source);
         }
         if (body.hasRemaining()) {
             throw new InvalidRecordException("A batch has more records than it says.");
@@ -237,11 +240,20 @@ record IncomingBatch(
                 sender,
                 null,
                 sender == ClientSoftware.UNNAMED,
-                namesAllOrigins);
+                sources);
+    }
+
+    /** Consumers are shown timestamps that are a little further ahead, since clocks differ. A job that copies such a record need only wait. */
+    private static ApiException tooFarAhead(long timestampMillis, long latestMillis) {
+        String reason = "A timestamp is in milliseconds since 1970, and " + timestampMillis
+                + " is further ahead than the gateway's --timestamp-lead allows.";
+        return timestampMillis - latestMillis <= 2 * GatewayApp.CLOCKS_APART_MILLIS
+                ? new NotEnoughReplicasException(reason + " It will be taken within two minutes.")
+                : new InvalidTimestampException(reason);
     }
 
     /** Kafka's parser puts that character for bytes that are not UTF-8, so two names would be logged as one. */
-    private static boolean hasAlteredName(Content content) {
+    private static boolean mayHaveAlteredName(Content content) {
         for (Header header : content.headers()) {
             if (header.name().indexOf('\uFFFD') >= 0) {
                 return true;

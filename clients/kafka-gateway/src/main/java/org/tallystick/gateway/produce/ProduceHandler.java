@@ -376,7 +376,7 @@ public final class ProduceHandler {
                     if (batch.isIdempotent() && ConnectorTraces.wouldLeakFrom(batch.contents(), its, app.policy())) {
                         throw ConnectorTraces.refused();
                     }
-                    PlainCopies.requireNoneIn(batch.contents(), batch.namesAllOrigins(), its, call.clientId, app);
+                    PlainCopies.requireNoneIn(batch.contents(), batch.sources(), its, call.clientId, app);
                     return secretReaders.requireNoCopyInto(its, call.clientId).thenApply(_ -> its);
                 });
         return call.deadline.isNever()

@@ -1,6 +1,7 @@
 package org.tallystick.gateway.wire;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -8,7 +9,6 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.utils.Utils;
@@ -90,43 +90,46 @@ public final class PlainCopies {
     }
 
     /**
-     * A record may bear the headers of earlier failures. So any of them can show that it is secret, and only a new one that it is not.
+     * A record may bear the headers of earlier failures, or a rival's. So those count only as far as its source leaves it open.
      *
-     * @param nameAllOrigins see {@link #namesItsOrigin}
+     * @param sources one for each record
      * @throws PolicyViolationException if the topic is plain, and one of them may be a framework's copy of an encrypted record
      */
     public static void requireNoneIn(
-            List<Content> records, boolean nameAllOrigins, Topic topic, String clientId, GatewayApp app) {
+            List<Content> records, List<CopySource> sources, Topic topic, String clientId, GatewayApp app) {
         if (!isExposed(topic, app)) {
             return;
         }
         Matcher derived = OF_SPRING.matcher(topic.name());
-        boolean mayBeSecret = clientId.startsWith(CONNECTS_DEAD_LETTERS)
-                ? !nameAllOrigins && mayReadSecrets(app)
-                : derived.matches() && isSecret(derived.group(1), app);
-        if (mayBeSecret || records.stream().anyMatch(record -> namesASecretOrigin(record, app))) {
-            throw refusalOf(topic);
-        }
-    }
-
-    /** Whether such a header was added after the record was last fetched. Connect copies all headers, which end with the gateway's, and then adds its own. */
-    public static boolean namesItsOrigin(Record record) {
-        boolean isNamed = false;
-        for (var header : record.headers()) {
-            isNamed = !VerifiedHeaders.isReserved(header.key())
-                    && (isNamed || (ORIGINS.contains(header.key()) && header.value() != null));
-        }
-        return isNamed;
-    }
-
-    private static boolean namesASecretOrigin(Content record, GatewayApp app) {
-        for (var header : record.headers()) {
-            byte[] value = header.value();
-            if (value != null && ORIGINS.contains(header.name()) && isSecret(Utils.utf8(value), app)) {
-                return true;
+        boolean isDerivedFromASecret = derived.matches() && isSecret(derived.group(1), app);
+        boolean isOfConnect = clientId.startsWith(CONNECTS_DEAD_LETTERS);
+        for (int i = 0; i < records.size(); i++) {
+            List<String> origins = originsOf(records.get(i));
+            boolean isSecret = switch (sources.get(i)) {
+                case PLAIN_TOPIC -> false;
+                case ENCRYPTED_TOPIC -> isOfConnect || isDerivedFromASecret || isAnySecret(origins, app);
+                case UNKNOWN ->
+                    isDerivedFromASecret
+                            || isAnySecret(origins, app)
+                            || (isOfConnect && origins.isEmpty() && mayReadSecrets(app));
+            };
+            if (isSecret) {
+                throw refusalOf(topic);
             }
         }
-        return false;
+    }
+
+    private static List<String> originsOf(Content record) {
+        return record.headers().isEmpty()
+                ? List.of()
+                : record.headers().stream()
+                        .filter(header -> ORIGINS.contains(header.name()))
+                        .map(header -> Utils.utf8(Objects.requireNonNullElse(header.value(), new byte[0])))
+                        .toList();
+    }
+
+    private static boolean isAnySecret(List<String> names, GatewayApp app) {
+        return !names.isEmpty() && names.stream().anyMatch(name -> isSecret(name, app));
     }
 
     private static boolean isSecret(String name, GatewayApp app) {

@@ -23,6 +23,9 @@ public final class VerifiedHeaders {
     /** No quorum has confirmed that a recovery has not given the record up. It has no value. */
     public static final String POSSIBLY_STALE = PREFIX + "possibly-stale";
 
+    /** The gateway has opened the record, which is of an encrypted topic. It has no value. */
+    public static final String DECRYPTED = PREFIX + "decrypted";
+
     /** A record's own timestamp, if that is beyond the {@link TimestampLead} and the certified time is shown in its place. */
     public static final String TIMESTAMP = PREFIX + "timestamp";
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
@@ -18,6 +19,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.model.Header;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.governance.CreateTopic;
 
 /** Frameworks' own topics that were made before their app could read an encrypted one, and so are plain. */
 @SuppressWarnings("NullAway.Init")
@@ -112,27 +117,47 @@ class PlainCopiesTest {
 
     @Test
     void theHeaderOfAnEarlierFailureExcusesNone() throws Exception {
-        rig.client.createTopic("old-letters", 1).join();
-        byte[] fetched = Utils.utf8("0");
-        var letter = new ProducerRecord<String, String>("old-letters", "failed twice");
-        letter.headers().add("__connect.errors.topic", Utils.utf8("news")).add("tallystick.chain-hash", fetched);
-        assertThatItIsRefused(copyOf(letter, "old-letters", "secrets"), OF_CONNECT);
-        assertThatItIsRefused(copyOf(letter, "old-letters"), OF_CONNECT);
-        assertThatItIsRefused(copyOf(letter, "secrets-dlt"));
+        ConsumerRecord<String, String> secret = fetchedFrom("second-secrets", true, "news");
 
-        send(copyOf(letter, "old-letters", "news"), OF_CONNECT);
-        assertThat(rig.log("old-letters")).hasSize(1);
+        assertThatItIsRefused(copyOf(secret, "letters", "second-secrets"), OF_CONNECT);
+        assertThatItIsRefused(copyOf(secret, "letters"), OF_CONNECT);
+        assertThatItIsRefused(copyOf(secret, "secrets-dlt"));
+    }
+
+    @Test
+    void aCopyOfAPlainRecordIsTakenWhateverItsHeadersAndTheAppsRights() throws Exception {
+        rig.client.createTopic("copies", 1).join();
+
+        send(copyOf(fetchedFrom("notes", false), "copies"), OF_CONNECT);
+        send(copyOf(fetchedFrom("of-a-rival", false, "secrets"), "copies"));
+
+        assertThat(rig.log("copies")).hasSize(2);
+    }
+
+    private static ConsumerRecord<String, String> fetchedFrom(String topic, boolean isEncrypted, String... origins) {
+        var command = new CreateTopic(topic, 1);
+        rig.client.createTopic(isEncrypted ? command.encrypted() : command).join();
+        OutgoingMessage message = OutgoingMessage.ofText(topic, "pay");
+        for (String origin : origins) {
+            message = message.withHeader(Header.of("__connect.errors.topic", origin));
+        }
+        try (var publisher = rig.client.newPublisher(PublisherOptions.DEFAULT);
+                var consumer = rig.consumer("auto.offset.reset=earliest")) {
+            publisher.send(message).join();
+            consumer.assign(Set.of(new TopicPartition(topic, 0)));
+            return GatewayRig.poll(consumer, 1).getFirst();
+        }
     }
 
     private static ProducerRecord<String, String> copyOf(
-            ProducerRecord<String, String> letter, String topic, String... origins) {
+            ConsumerRecord<String, String> record, String topic, String... origins) {
         var copy = new ProducerRecord<String, String>(
                 topic,
                 null,
                 null,
                 null,
-                letter.value(),
-                List.of(letter.headers().toArray()));
+                record.value(),
+                List.of(record.headers().toArray()));
         List.of(origins).forEach(origin -> copy.headers().add("__connect.errors.topic", Utils.utf8(origin)));
         return copy;
     }
