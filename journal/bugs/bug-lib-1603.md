@@ -11,4 +11,12 @@ To read the commits last would have mended it too. But that puts a round trip be
 
 **Test.** `CrossedCommitTest#theOlderTablesCopyDoesNotUndoASave`, which fails without the fix.
 
-**Cost.** None. A peer that runs the previous release's library still drops those numbers.
+**What that left.** The finder suspected that a reader could also resume before a confirmed save. A second model showed it in the simulator, with the fix above in place, by holding a reader up at each of its questions in turn.
+If the crossing commit moves that very partition, its number is rightly dropped, and the older table's copy stood again. `resume` and `load` then gave a position from before both the save and the commit. By reading, a peer with the previous release's library had the same effect.
+
+**The second fix.** Commits overrule the reader's table only if they were read after it. `GroupPositions.withFreshCommits` reads them again if the first reading would overrule anything. The library, `tally lag` and the gateway all call it.
+To mark every copy with its commit's number was considered. But after a recovery that loses the commit, the copy would then stand without the facts by which a lost offset is known.
+
+**Its tests.** `CommitsBesideSavesTest#aReaderThatIsHeldUpAtAnyQuestionOfItsResumeGoesOnFromTheLastSaveOrTheReset` and `#soDoesALoad` fail without it. No test shows the crossing in `tally lag` or in the gateway.
+
+**Cost.** One more read, only while a commit overrules a reader's table.

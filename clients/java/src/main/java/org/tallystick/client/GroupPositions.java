@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,6 +86,21 @@ public final class GroupPositions {
                 .forEach((partition, keys) -> firstPartitionCounts.merge(
                         partition.topic(), CommitFacts.in(keys).firstPartitionCount(), Math::max));
         firstPartitionCounts.values().removeIf(count -> count == 0);
+    }
+
+    /**
+     * For tables that were read side by side. A reader that has copied a commit no longer marks its earlier saves, so a table from before
+     * that commit would overrule them. Commits overrule the reader's table only if they were read after it.
+     */
+    public CompletableFuture<GroupPositions> withFreshCommits(Supplier<CompletableFuture<GroupTable>> readCommits) {
+        return isWithANativeReader()
+                        && !bookmarks.byPartition().equals(saved.get(READER).byPartition())
+                ? readCommits.get().thenApply(fresh -> new GroupPositions(group, fresh, saved, readAtMillis))
+                : CompletableFuture.completedFuture(this);
+    }
+
+    GroupPositions withSaved(StoredTable written) {
+        return new GroupPositions(group, committed, written.table(), written.timeMillis());
     }
 
     static GroupTable tableOfReader(GroupTable.Row row) {

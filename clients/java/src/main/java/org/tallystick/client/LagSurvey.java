@@ -139,15 +139,19 @@ final class LagSurvey {
     }
 
     private CompletableFuture<GroupPositions> positionsOf(Name group) {
-        return tableOf(group.app, FirstLevelPositions.TABLE_PREFIX + GroupTable.indexOf(group.name))
+        String commits = FirstLevelPositions.TABLE_PREFIX + GroupTable.indexOf(group.name);
+        return tableOf(group.app, commits)
                 .thenCombine(
                         tableOf(group.app, FirstLevelPositions.READER_PREFIX + group.name),
-                        (committed, saved) -> new GroupPositions(group.name, committed, saved));
+                        (committed, saved) -> new GroupPositions(group.name, committed, saved))
+                .thenCompose(found -> found.withFreshCommits(() -> read(group.app, commits)));
     }
 
     private CompletableFuture<GroupTable> tableOf(String app, String register) {
-        return tablesByRegister.computeIfAbsent(
-                new Name(app, register),
-                any -> PositionStore.positionsOf(client, firstLevel, Objects.requireNonNull(apps.get(app)), register));
+        return tablesByRegister.computeIfAbsent(new Name(app, register), any -> read(app, register));
+    }
+
+    private CompletableFuture<GroupTable> read(String app, String register) {
+        return PositionStore.positionsOf(client, firstLevel, Objects.requireNonNull(apps.get(app)), register);
     }
 }

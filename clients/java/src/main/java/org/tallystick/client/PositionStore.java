@@ -215,19 +215,26 @@ public final class PositionStore implements AutoCloseable {
      * fail that an earlier process still has under way, or makes later.
      */
     public CompletableFuture<StoredTable> takeOver(Function<StoredTable, GroupTable> change) {
+        return takeOverAsync(change.andThen(CompletableFuture::completedFuture));
+    }
+
+    /** For a change that may have to read something first. */
+    public CompletableFuture<StoredTable> takeOverAsync(Function<StoredTable, CompletableFuture<GroupTable>> change) {
         return takeOver(change, MAX_TAKEOVER_ATTEMPTS);
     }
 
-    private CompletableFuture<StoredTable> takeOver(Function<StoredTable, GroupTable> change, int attemptsLeft) {
+    private CompletableFuture<StoredTable> takeOver(
+            Function<StoredTable, CompletableFuture<GroupTable>> change, int attemptsLeft) {
         if (attemptsLeft == 0) {
             throw new ClientException(
                     Failure.UNAVAILABLE,
                     "Another process keeps saving the positions in '" + name + "'. Stop it, then try again.");
         }
-        return latest().thenCompose(last -> renew(last, change.apply(last), process)
-                .exceptionallyCompose(error -> isOvertaken(error)
-                        ? takeOver(change, attemptsLeft - 1)
-                        : CompletableFuture.failedFuture(error)));
+        return latest().thenCompose(last -> change.apply(last)
+                .thenCompose(table -> renew(last, table, process)
+                        .exceptionallyCompose(error -> isOvertaken(error)
+                                ? takeOver(change, attemptsLeft - 1)
+                                : CompletableFuture.failedFuture(error))));
     }
 
     /**

@@ -6,11 +6,13 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -99,7 +101,8 @@ public final class SavedPositions implements AutoCloseable {
 
     private CompletableFuture<GroupPositions> read() {
         return commits.read()
-                .thenCombine(own.read(), (committed, saved) -> new GroupPositions(group, committed, saved));
+                .thenCombine(own.read(), (committed, saved) -> new GroupPositions(group, committed, saved))
+                .thenCompose(found -> found.withFreshCommits(commits::readPositions));
     }
 
     private GroupPositions positionsIn(GroupTable committed, StoredTable saved) {
@@ -207,19 +210,27 @@ public final class SavedPositions implements AutoCloseable {
             TopicLayout topic, List<TopicPartition> partitions, Starts starts, Runnable requireOpen) {
         // A commit may cross this write, so the next save reads both tables again.
         takeHeld();
+        var replaced = new AtomicReference<GroupPositions>();
+        return takeOver((before, saved) -> {
+                    requireOpen.run();
+                    replaced.set(before);
+                    return before.afterResume(topic, partitions, starts).orElseThrow(SavedPositions::tooLarge);
+                })
+                .thenApply(written -> {
+                    GroupPositions stored =
+                            Objects.requireNonNull(replaced.get()).withSaved(written);
+                    fence.onResumed(partitions, stored);
+                    onTakenOver(written);
+                    return stored;
+                });
+    }
+
+    /** Every try changes the positions as they stand with the write that it would replace. */
+    private CompletableFuture<StoredTable> takeOver(BiFunction<GroupPositions, StoredTable, GroupTable> change) {
         return commits.readPositions()
-                .thenCompose(committed -> own.takeOver(saved -> {
-                            requireOpen.run();
-                            return positionsIn(committed, saved)
-                                    .afterResume(topic, partitions, starts)
-                                    .orElseThrow(SavedPositions::tooLarge);
-                        })
-                        .thenApply(written -> {
-                            GroupPositions stored = positionsIn(committed, written);
-                            fence.onResumed(partitions, stored);
-                            onTakenOver(written);
-                            return stored;
-                        }));
+                .thenCompose(committed -> own.takeOverAsync(saved -> positionsIn(committed, saved)
+                        .withFreshCommits(commits::readPositions)
+                        .thenApply(before -> change.apply(before, saved))));
     }
 
     private static ClientException tooLarge() {
@@ -317,25 +328,24 @@ public final class SavedPositions implements AutoCloseable {
 
     private CompletableFuture<Void> write(Map<TopicPartition, Bookmark> newer, Runnable requireOpen) {
         boolean wasSoleWriter = isSoleWriter || (sharing == null && fence.hasResumed());
-        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> {
+        BiFunction<GroupPositions, StoredTable, GroupTable> change = (before, saved) -> {
             requireOpen.run();
-            return afterSave(committed, saved, newer, wasSoleWriter);
+            return afterSave(before, saved, newer, wasSoleWriter);
         };
-        return onTopOfHeld(last -> change.apply(GroupTable.EMPTY, last), () -> readAndWrite(change))
+        return onTopOfHeld(last -> change.apply(positionsIn(GroupTable.EMPTY, last), last), () -> readAndWrite(change))
                 .thenAccept(written -> {
                     fence.onSaved(newer, positionsIn(GroupTable.EMPTY, written));
                     onTakenOver(written);
                 });
     }
 
-    private CompletableFuture<StoredTable> readAndWrite(BiFunction<GroupTable, StoredTable, GroupTable> change) {
+    private CompletableFuture<StoredTable> readAndWrite(BiFunction<GroupPositions, StoredTable, GroupTable> change) {
         // The gateway fences only a reader that has saved since the last commit. Any other write may cross a commit.
         var mayCrossACommit = new AtomicBoolean();
-        return commits.readPositions()
-                .thenCompose(committed -> own.takeOver(saved -> {
-                    mayCrossACommit.set(!positionsIn(committed, saved).isWithANativeReader());
-                    return change.apply(committed, saved);
-                }))
+        return takeOver((before, saved) -> {
+                    mayCrossACommit.set(!before.isWithANativeReader());
+                    return change.apply(before, saved);
+                })
                 .thenApply(written -> mayCrossACommit.get() ? written : hold(written));
     }
 
@@ -353,11 +363,10 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     private GroupTable afterSave(
-            GroupTable committed, StoredTable saved, Map<TopicPartition, Bookmark> newer, boolean wasSoleWriter) {
+            GroupPositions before, StoredTable saved, Map<TopicPartition, Bookmark> newer, boolean wasSoleWriter) {
         if (sharing != null) {
             sharing.requireLeases(newer.keySet());
         }
-        GroupPositions before = positionsIn(committed, saved);
         fence.movedAmong(newer.keySet(), before).ifPresent(partition -> {
             throw moved(partition);
         });

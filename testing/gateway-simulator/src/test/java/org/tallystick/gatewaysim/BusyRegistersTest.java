@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
@@ -101,12 +100,5 @@ class BusyRegistersTest extends GatewayStory {
             random.nextBytes(note);
             return new Bookmark(offset, null, HexFormat.of().formatHex(note));
         }));
-    }
-
-    private <T> T in(SimulatedGateway process, Supplier<CompletableFuture<T>> call) {
-        CompletableFuture<T> result =
-                CompletableFuture.supplyAsync(call, process.clientThread).thenCompose(begun -> begun);
-        exchange.runUntil(result::isDone);
-        return result.join();
     }
 }

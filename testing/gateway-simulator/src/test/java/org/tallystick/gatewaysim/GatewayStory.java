@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -67,6 +68,17 @@ abstract class GatewayStory implements AutoCloseable {
     <T extends ApiMessage> T await(CompletableFuture<ApiMessage> answer) {
         exchange.runUntil(answer::isDone);
         return (T) answer.join();
+    }
+
+    /** Makes a call of the library in that process. */
+    static <T> CompletableFuture<T> begin(SimulatedGateway process, Supplier<CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(call, process.clientThread).thenCompose(begun -> begun);
+    }
+
+    <T> T in(SimulatedGateway process, Supplier<CompletableFuture<T>> call) {
+        CompletableFuture<T> result = begin(process, call);
+        exchange.runUntil(result::isDone);
+        return result.join();
     }
 
     static CompletableFuture<ApiMessage> ask(SimulatedGateway gateway, ApiMessage request, int version) {

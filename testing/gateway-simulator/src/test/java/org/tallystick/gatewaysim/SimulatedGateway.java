@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.route.Network.Connection;
 import org.tallystick.client.engine.route.Network.Receiver;
@@ -85,6 +86,11 @@ final class SimulatedGateway {
     }
 
     TallyClient connect(ClientProfile profile) {
+        return connect(profile, UnaryOperator.identity());
+    }
+
+    /** @param path what lies between the client and each of its connections */
+    TallyClient connect(ClientProfile profile, UnaryOperator<Connection> path) {
         GroupContext context = simulation.exchange.context();
         return simulation.clients.connect(
                 profile,
@@ -100,7 +106,7 @@ final class SimulatedGateway {
                         world.after(
                                 World.MILLISECOND, () -> on(inputs, receiver).onClosed("no route to the member"));
                     }
-                    return holdingUpASlice(connection);
+                    return path.apply(holdingUpASlice(connection));
                 });
     }
 

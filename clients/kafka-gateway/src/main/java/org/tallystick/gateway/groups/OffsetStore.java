@@ -94,7 +94,8 @@ final class OffsetStore {
                 .readKept()
                 .thenCombine(
                         PositionStore.ofReader(app.client(), group).read(),
-                        (committed, saved) -> new GroupPositions(group, committed, saved));
+                        (committed, saved) -> new GroupPositions(group, committed, saved))
+                .thenCompose(found -> found.withFreshCommits(tableOf(group)::readLogged));
     }
 
     /**
@@ -378,9 +379,10 @@ final class OffsetStore {
             CompletableFuture<?> ready,
             Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
             TableWriter.FactSource facts) {
-        var fence = new ReaderFence(app.client(), group, tableOf(group).read());
+        var fence = new ReaderFence(app.client(), group, tableOf(group));
         CompletableFuture<Void> stored = tableOf(group)
-                .commit(group, fence.before(changes).thenCombine(ready, (saved, _) -> saved), changes, facts)
+                .commit(group, ready.thenCompose(_ -> fence.before(changes)), changes, facts)
+                .exceptionallyCompose(fence::onFailed)
                 .thenCompose(_ -> fence.requireNotCrossed());
         holdReadsUntil(stored, group);
         return forConsumers(stored);

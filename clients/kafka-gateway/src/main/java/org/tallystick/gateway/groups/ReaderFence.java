@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
 import org.tallystick.client.PositionStore;
@@ -13,35 +14,60 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.KafkaErrors;
 
 /** Keeps a group's native reader, which saves in another register, from undoing one commit unawares. */
 final class ReaderFence {
     private final String group;
     private final PositionStore reader;
-    private final CompletableFuture<GroupTable> committed;
+    private final TableWriter table;
+    private final CompletableFuture<StoredTable> committed;
     private final CompletableFuture<GroupTable> saved;
+    private volatile boolean mayShowTheCommit;
 
-    ReaderFence(TallyClient client, String group, CompletableFuture<GroupTable> committed) {
+    ReaderFence(TallyClient client, String group, TableWriter table) {
         this.group = group;
         this.reader = PositionStore.ofReader(client, group);
-        this.committed = committed;
+        this.table = table;
+        this.committed = table.held();
         this.saved = reader.readPositions().thenCombine(committed, (its, _) -> its);
     }
 
     private GroupPositions with(GroupTable readers) {
-        return new GroupPositions(group, committed.resultNow(), readers);
+        return new GroupPositions(group, committed.resultNow().table(), readers);
     }
 
-    /** Fences a reader that has saved since the last commit, and returns its table. Its register exists then, so this takes no further ID. */
+    /**
+     * Fences a reader that has saved since the last commit, and returns its table. Its register exists then, so this takes no further ID.
+     * The commit is in force from that write on, so call it only once the commit has passed its other checks.
+     */
     CompletableFuture<GroupTable> before(Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
         return saved.thenCompose(found -> !with(found).isWithANativeReader()
                 ? saved
-                : reader.takeOver(last -> {
-                            GroupPositions positions = with(last.table());
-                            return positions.fenceFor(changes.apply(positions.bookmarks()));
-                        })
+                : reader.takeOverAsync(last -> with(last.table())
+                                .withFreshCommits(table::readLogged)
+                                .thenApply(positions -> fenceFor(changes.apply(positions.bookmarks()), positions)))
                         .thenApply(StoredTable::table)
                         .whenComplete((_, _) -> reader.close()));
+    }
+
+    private GroupTable fenceFor(Map<TopicPartition, Optional<Bookmark>> changes, GroupPositions positions) {
+        if (!mayShowTheCommit
+                && positions
+                        .afterCommit(changes, committed.resultNow().timeMillis())
+                        .isEmpty()) {
+            throw table.refuseForRoom(group);
+        }
+        mayShowTheCommit = true;
+        return positions.fenceFor(changes);
+    }
+
+    /** Another group may have taken the last room since the fence was written. The commit then gets no final refusal. */
+    CompletableFuture<Void> onFailed(Throwable error) {
+        return CompletableFuture.failedFuture(
+                mayShowTheCommit && KafkaErrors.causeOf(error) instanceof InvalidCommitOffsetSizeException
+                        ? new CoordinatorNotAvailableException("The group's table has filled up during the commit.")
+                        : error);
     }
 
     /**

@@ -89,6 +89,11 @@ final class TableWriter {
         return held().thenApply(StoredTable::table);
     }
 
+    /** As a quorum can prove it, so with a write whose confirmation is still on its way. Any thread may call it. */
+    CompletableFuture<GroupTable> readLogged() {
+        return store.readPositions();
+    }
+
     /**
      * Like {@link #read}, but asks a quorum whether the register still has that write. A recovery may have lost it together with the
      * messages that it had passed, and a group that resumed from it would skip those that have taken their offsets.
@@ -152,7 +157,7 @@ final class TableWriter {
                 && (known.writes() > 0 || !known.table().groups().isEmpty());
     }
 
-    private CompletableFuture<StoredTable> held() {
+    CompletableFuture<StoredTable> held() {
         if (held == null || held.isCompletedExceptionally()) {
             seen = null;
             held = takeOver();
@@ -299,17 +304,22 @@ final class TableWriter {
                 partition -> commit.facts.of(partition, before.factsOf(partition), isSameOffset.test(partition)),
                 timeMillis);
         if (after.isEmpty()) {
-            LOG.warn(
-                    "The group {} of {} cannot commit: its offsets do not fit in the 1 MiB that it shares with an eighth of"
-                            + " the app's groups. Commit less metadata, delete unused groups, or use another app's"
-                            + " credential. A group makes way by itself once it has been idle for 30 days.",
-                    commit.group,
-                    app);
-            commit.done.completeExceptionally(new InvalidCommitOffsetSizeException("The group's table is full."));
+            commit.done.completeExceptionally(refuseForRoom(commit.group));
         }
         return after.map(changed -> changed.withoutNotes(changes.keySet().stream()
                         .filter(partition -> !stored.byPartition().containsKey(partition))
                         .map(partition -> TableNote.ofRunFrom(commit.group, partition))))
                 .orElse(table);
+    }
+
+    /** Any thread may call it. */
+    InvalidCommitOffsetSizeException refuseForRoom(String group) {
+        LOG.warn(
+                "The group {} of {} cannot commit: its offsets do not fit in the 1 MiB that it shares with an eighth of"
+                        + " the app's groups. Commit less metadata, delete unused groups, or use another app's"
+                        + " credential. A group makes way by itself once it has been idle for 30 days.",
+                group,
+                app);
+        return new InvalidCommitOffsetSizeException("The group's table is full.");
     }
 }
