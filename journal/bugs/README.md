@@ -792,6 +792,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-client-1401](bug-client-1401.md) | CLIENT-1401: an app that was revoked around a recovery never learned it |
 | [bug-conn-1601](bug-conn-1601.md) | CONN-1601: a Streams join of encrypted topics misses most matches (open) |
 | [bug-core-1601](bug-core-1601.md) | CORE-1601: a client of only one member got old answers without a mark while that was cut off |
+| [bug-client-1801](bug-client-1801.md) | CLIENT-1801: a node's gauge and console called a proposal open that could no longer pass |
 | [bug-ops-1660](bug-ops-1660.md) | OPS-1660: `tally group add` said that a group takes new topics while its nodes were down |
 | [bug-core-1404](bug-core-1404.md) | CORE-1404: just after an acknowledgement, `isHeldUp` can say that a subscriber is idle (open) |
 | [bug-lib-1504](bug-lib-1504.md) | LIB-1504: a gateway's restart let waiting consumers in beside a native reader |

@@ -89,7 +89,7 @@ public final class ReplicaGauges {
         Catalog catalog = partitions.catalog();
         String own = catalog.roster().memberName(env.self());
         return catalog.decisions().all().stream()
-                .filter(decision -> decision.stateAt(env.wallMillis()) == Decision.State.OPEN
+                .filter(decision -> decision.stateAt(catalog.dateBy(env.wallMillis())) == Decision.State.OPEN
                         && decision.awaitsVoteOf(own, catalog.roster()))
                 .count();
     }

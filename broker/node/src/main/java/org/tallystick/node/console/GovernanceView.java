@@ -66,7 +66,7 @@ final class GovernanceView {
 
     synchronized Summary summary() {
         catchUp();
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = catalog.dateBy(System.currentTimeMillis());
         List<Decision> decisions = catalog.decisions().all();
         return new Summary(
                 catalog.head().height(),

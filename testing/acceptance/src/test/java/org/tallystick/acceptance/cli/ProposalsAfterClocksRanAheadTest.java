@@ -3,6 +3,9 @@ package org.tallystick.acceptance.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
@@ -27,6 +31,7 @@ import org.tallystick.node.local.Founding;
 @Timeout(600)
 class ProposalsAfterClocksRanAheadTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration LONGER_THAN_A_SAMPLE = Duration.ofSeconds(7);
 
     private final List<TallyProcess> nodes = new ArrayList<>();
     private Path folder;
@@ -78,8 +83,37 @@ class ProposalsAfterClocksRanAheadTest {
 
     @Test
     void anEarlierOneThatCanNoLongerPassIsNotShownAsOpen() {
-        assertThat(tally("proposal list --open")).doesNotContain("delete topic");
+        assertThat(tally("proposal list --open")).doesNotContain("delete topic orders");
         assertThat(tally("proposal show 1")).containsIgnoringCase("expired");
+    }
+
+    /** CLIENT-1801. A node that shows the new proposal has the month's leap too. */
+    @Test
+    void norDoANodesConsoleAndGaugeShowItSo() throws IOException, InterruptedException {
+        tally("propose delete-topic later --reason newest --authority " + files.authorityFile(1));
+        while (!page("/console/governance").contains("newest") || awaitingVote() == 0) {
+            Thread.sleep(250);
+        }
+        Thread.sleep(LONGER_THAN_A_SAMPLE);
+
+        assertThat(page("/console/governance")).containsOnlyOnce("\"OPEN\"").contains("\"EXPIRED\"");
+        assertThat(awaitingVote()).isLessThan(2);
+    }
+
+    private double awaitingVote() throws IOException {
+        return page("/metrics")
+                .lines()
+                .filter(line -> line.startsWith("tallystick_proposals_awaiting_vote"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+
+    private String page(String path) throws IOException {
+        URI address =
+                URI.create("http://" + NodeConfig.read(files.configFile(0)).httpListen() + path);
+        try (InputStream in = address.toURL().openStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 
     private String tally(String arguments) {
