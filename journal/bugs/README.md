@@ -587,6 +587,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1603](bug-conn-1603.md) | CONN-1603: an older origin header let an encrypted record into a plain dead-letter topic |
 | [bug-conn-1604](bug-conn-1604.md) | CONN-1604: a rival made a Connect sink drop the dead letters of a plain topic |
 | [bug-conn-1605](bug-conn-1605.md) | CONN-1605: a rival's record killed a Streams job that only copied bytes |
+| [bug-gw-1801](bug-gw-1801.md) | GW-1801: kafkajs and kafka-python could not copy a record of an encrypted topic |
+| [bug-gw-1802](bug-gw-1802.md) | GW-1802: a timestamp a little too far ahead made producers without idempotence double or reorder records |
 | [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |
 | [bug-gw-1504](bug-gw-1504.md) | GW-1504: a kafkajs producer stayed with a gateway that sent it away |
 | [bug-conn-1201](bug-conn-1201.md) | CONN-1201: a failed connector's error put its password in a plain topic |

@@ -56,9 +56,16 @@ class RefusedRecordsTest extends GatewayStory {
         createTopic(gateway, 1, Duration.ofDays(1));
         long stampMillis =
                 simulation.world.trueDateMillis() + Duration.ofSeconds(3650).toMillis();
+        var record = new SimpleRecord(stampMillis, new byte[1]);
+        long producer = newProducer(gateway);
         Supplier<ProduceRequestData> copy = () -> SimulatedProducer.requestFor(
-                TOPIC, 0, MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(stampMillis, new byte[1])));
+                TOPIC, 0, MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, 0, record));
 
+        assertThat(produce(
+                        gateway,
+                        SimulatedProducer.requestFor(TOPIC, 0, MemoryRecords.withRecords(Compression.NONE, record))))
+                .as("without idempotence")
+                .isEqualTo(Errors.INVALID_TIMESTAMP);
         assertThat(produce(gateway, copy.get())).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
         pass(Duration.ofMinutes(1));
         assertThat(produce(gateway, copy.get())).isEqualTo(Errors.NONE);

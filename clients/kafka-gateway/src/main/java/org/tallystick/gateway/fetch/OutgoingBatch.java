@@ -60,7 +60,7 @@ final class OutgoingBatch {
                     message.chainHash(),
                     message.possiblyStale());
             if (message.isOpened()) {
-                verified.addFirst(new RecordHeader(VerifiedHeaders.DECRYPTED, (byte[]) null));
+                verified.addFirst(flag(VerifiedHeaders.DECRYPTED));
             }
         }
         long recovery = LeaderSchedule.recoveryOf(message.positionAfter().view());
@@ -69,7 +69,7 @@ final class OutgoingBatch {
             return add(message.decode(), verified, message.timeMillis(), recovery);
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
-            marked.add(new RecordHeader(VerifiedHeaders.UNDECODABLE, (byte[]) null));
+            marked.add(flag(VerifiedHeaders.UNDECODABLE));
             return add(
                     new Content(null, message.plainRecord(), List.of(), null), marked, message.timeMillis(), recovery);
         }
@@ -82,9 +82,14 @@ final class OutgoingBatch {
                 header(VerifiedHeaders.TIME, Long.toString(timeMillis)),
                 header(VerifiedHeaders.CHAIN_HASH, chainHash.toString())));
         if (isPossiblyStale) {
-            headers.addFirst(new RecordHeader(VerifiedHeaders.POSSIBLY_STALE, (byte[]) null));
+            headers.addFirst(flag(VerifiedHeaders.POSSIBLY_STALE));
         }
         return headers;
+    }
+
+    /** The producers of kafkajs and kafka-python could not copy a header without a value. */
+    private static RecordHeader flag(String name) {
+        return header(name, "true");
     }
 
     private static RecordHeader header(String name, String value) {

@@ -206,7 +206,7 @@ record IncomingBatch(
             int start = body.position();
             DefaultRecord record = DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null);
             if (record.timestamp() > latestMillis) {
-                return refused(batch, sender, tooFarAhead(record.timestamp(), latestMillis));
+                return refused(batch, sender, tooFarAhead(record.timestamp(), latestMillis, batch.hasProducerId()));
             }
             Content content = contentOf(record);
             if (content.headers().size() > Content.MAX_HEADERS) {
@@ -243,11 +243,14 @@ record IncomingBatch(
                 sources);
     }
 
-    /** Consumers are shown timestamps that are a little further ahead, since clocks differ. A job that copies such a record need only wait. */
-    private static ApiException tooFarAhead(long timestampMillis, long latestMillis) {
+    /**
+     * Consumers are shown timestamps that are a little further ahead, since clocks differ. A job that copies such a record need only wait. P2, P4:
+     * that takes idempotence, without which its retries could double or reorder other batches.
+     */
+    private static ApiException tooFarAhead(long timestampMillis, long latestMillis, boolean isIdempotent) {
         String reason = "A timestamp is in milliseconds since 1970, and " + timestampMillis
                 + " is further ahead than the gateway's --timestamp-lead allows.";
-        return timestampMillis - latestMillis <= 2 * GatewayApp.CLOCKS_APART_MILLIS
+        return isIdempotent && timestampMillis - latestMillis <= 2 * GatewayApp.CLOCKS_APART_MILLIS
                 ? new NotEnoughReplicasException(reason + " It will be taken within two minutes.")
                 : new InvalidTimestampException(reason);
     }

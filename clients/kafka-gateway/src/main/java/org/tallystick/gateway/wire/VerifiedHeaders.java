@@ -20,10 +20,10 @@ public final class VerifiedHeaders {
     /** Marks a message whose publisher did not follow the record format. Its value is then the bytes that the log holds. */
     public static final String UNDECODABLE = PREFIX + "undecodable";
 
-    /** No quorum has confirmed that a recovery has not given the record up. It has no value. */
+    /** No quorum has confirmed that a recovery has not given the record up. */
     public static final String POSSIBLY_STALE = PREFIX + "possibly-stale";
 
-    /** The gateway has opened the record, which is of an encrypted topic. It has no value. */
+    /** The gateway has opened the record, which is of an encrypted topic. */
     public static final String DECRYPTED = PREFIX + "decrypted";
 
     /** A record's own timestamp, if that is beyond the {@link TimestampLead} and the certified time is shown in its place. */

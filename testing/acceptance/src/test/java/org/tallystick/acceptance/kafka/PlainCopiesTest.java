@@ -118,6 +118,7 @@ class PlainCopiesTest {
     @Test
     void theHeaderOfAnEarlierFailureExcusesNone() throws Exception {
         ConsumerRecord<String, String> secret = fetchedFrom("second-secrets", true, "news");
+        assertThat(secret.headers()).as("what every client can copy").allMatch(header -> header.value() != null);
 
         assertThatItIsRefused(copyOf(secret, "letters", "second-secrets"), OF_CONNECT);
         assertThatItIsRefused(copyOf(secret, "letters"), OF_CONNECT);

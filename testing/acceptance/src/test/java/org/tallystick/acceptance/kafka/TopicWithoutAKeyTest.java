@@ -90,7 +90,10 @@ class TopicWithoutAKeyTest {
     private static void assertThatOnlyOneGetsAKey(GatewayRig rig, int port, String topic, List<String> others) {
         String server = "bootstrap.servers=127.0.0.1:" + port;
         var leaking = rig.producer(server);
-        try (var producer = rig.producer(server)) {
+        try (var producer = rig.producer(server, "request.timeout.ms=10000", "delivery.timeout.ms=15000")) {
+            // The time is for the key, and not for the gateway's first batch.
+            assertThat(leaking.send(new ProducerRecord<>(rig.topic(1), "first")))
+                    .succeedsWithin(GatewayRig.PATIENCE);
             var leaks = others.stream()
                     .map(other -> leaking.send(new ProducerRecord<>(other, "pay")))
                     .toList();
