@@ -17,10 +17,13 @@ This cannot be whole either. A Kafka consumer goes on fetching while its gateway
 **A lone reader** now has an entry in the register of the shared group's leases, which holds every partition (`LoneLease`). The gateway and the subscribers already heed that register, and its compare-and-set settles a race between native readers.
 All lone readers use one ID there, so a restart takes over at once. Before it enters, the reader calls the gateway's roll, and watches any subscribers' entries until they change or lapse.
 
+The entry at first held only the partitions that the topic had, so a subscriber of the previous release took any that was added. It now holds all 10,000 that a topic can have, which `GroupAssignmentTest#aLoneReadersEntryAlsoHoldsThePartitionsThatAreAddedLater` shows.
+
 A roll call for lone readers lost against that. Each would have asked a quorum every 2 s, and every newcomer would have waited for silence, even after a clean stop.
 
 **What remains.** P5 lets a lone reader read on from a single member. One that is cut off cannot hear of a newcomer, and looks dead to it. Either both read, or nobody may ever follow a reader that has died. It is stopped once it is back.
 A consumer that assigns itself is no member of its group, and its fetches name none. Its questions and commits look like those of a tool that resets offsets, which must work beside a reader.
+A member that sets its own offsets never asks for any, and that question is where members wait. It would have to wait for its assignment instead, which would hold up its group's other topics too. That was not tried.
 
 **Tests.** In `GroupSubscriberTest`, the five from `#aLoneReaderIsRefusedWhileASharedGroupOfItsNameReads` on. In `FencedReaderTest`, `#aResetStopsASubscriberThatSharesTheTopic` and the next four, of which the last is marked for what remains.
 `ReaderWithoutALeaseTest` has a lone reader that resumes beside a shared group because it cannot reach the leases. It fails without the fence of the saves.

@@ -14,7 +14,7 @@
 The previous release rejects a claim with a further note. So each client is an entry in the note of consumers, which that release takes for a consumer of no group that has timed out.
 
 **Tests.** `WaitingConsumerTest` has the first way and the third, and both cases fail without the fix. The second way has no test of its own.
-A script with two members each of librdkafka and aiokafka did not show the bug on the old code, in one run each with restarts, with an outage of 30 s, and with freezes and a restart. With the fix it is right too.
+A script with two members each of librdkafka and aiokafka did not show the bug on the old code, in one run each with restarts, with an outage of 30 s, and with freezes and a restart. With the fix, only the outage was run, and was right too.
 
 **Cost.** The claim is written when a client begins or ends its wait. A tool with such a client's host and client ID is now held back after a restart too. If the nodes of the leases go down, a waiting client waits until they are back.
 A client whose gateway dies before it has stored the first refusal is not listed. That is among the starts within seconds which KC-3 names.

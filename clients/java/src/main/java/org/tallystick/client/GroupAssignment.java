@@ -13,6 +13,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Limits;
 
 /**
@@ -78,7 +79,10 @@ record GroupAssignment(int partitionCount, List<Entry> entries) implements Encod
     }
 
     static GroupAssignment ofALoneReader(int partitionCount, long beat) {
-        return EMPTY.renewedBy(LONE_READER, beat, new BitSet(), partitionCount);
+        // Subscribers of format level 2 would take any partition that is added later.
+        var all = new BitSet();
+        all.set(0, CreateTopic.MAX_PARTITIONS);
+        return EMPTY.renewedBy(LONE_READER, beat, all, partitionCount);
     }
 
     Optional<Entry> loneReader() {

@@ -34,6 +34,15 @@ class GroupAssignmentTest {
         }
     }
 
+    /** Subscribers of format level 2 know no lone readers, and take whatever is free. */
+    @Test
+    void aLoneReadersEntryAlsoHoldsThePartitionsThatAreAddedLater() {
+        GroupAssignment lone =
+                GroupAssignment.decode(GroupAssignment.ofALoneReader(1, 1).encode());
+
+        assertThat(beat(lone, 1, 4).partitionsOf(1).stream()).isEmpty();
+    }
+
     @Test
     void aNewcomerGetsNothingUntilTheHolderLetsGo() {
         GroupAssignment both = beat(beat(GroupAssignment.decode(null), 1, 5), 2, 5);
