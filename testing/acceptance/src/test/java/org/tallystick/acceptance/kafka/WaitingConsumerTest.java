@@ -64,12 +64,13 @@ class WaitingConsumerTest {
         for (int restart = 0; restart < 2; restart++) {
             rig.killAndRestartGateway();
 
-            assertThat(offsetFor("monitor", GatewayRig.PATIENCE)).isZero();
             GatewayRig.until("it was held back again", () -> {
                 assertThatThrownBy(() -> offsetFor("waiting", A_FEW_TRIES)).isInstanceOf(TimeoutException.class);
                 return hasHeldOneBack();
             });
+            assertThat(offsetFor("monitor", GatewayRig.PATIENCE)).isZero();
         }
+        assertThatThrownBy(() -> offsetFor("waiting", LEASE.multipliedBy(3))).isInstanceOf(TimeoutException.class);
 
         saved.close();
         assertThat(offsetFor("waiting", GatewayRig.PATIENCE)).isZero();
