@@ -803,6 +803,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1602](bug-gw-1602.md) | GW-1602: after an outage, a running Kafka group skipped records |
 | [bug-lib-1603](bug-lib-1603.md) | LIB-1603: a Kafka commit in another topic stopped a shared group's subscriber |
 | [bug-gw-1681](bug-gw-1681.md) | GW-1681: a commit that was refused for a full table took effect |
+| [bug-gw-1701](bug-gw-1701.md) | GW-1701: after a gateway's freeze, a running librdkafka group skipped records |
+| [bug-gw-1702](bug-gw-1702.md) | GW-1702: a monitor that asked for the oldest offset made a group skip records |
+| [bug-gw-1703](bug-gw-1703.md) | GW-1703: a static librdkafka member died after a long outage |
 | [bug-conn-1602](bug-conn-1602.md) | CONN-1602: a group's generation fell at a takeover |
 | [bug-lib-1601](bug-lib-1601.md) | LIB-1601: a native reader was kept out of a topic that its name's Kafka group had never read |
 | [bug-lib-1602](bug-lib-1602.md) | LIB-1602: after a takeover, a native reader started beside Kafka's consumers |

@@ -15,6 +15,8 @@
 
 **Cost.** A group with `latest` can be given old records at a rebalance, if a client of its name began at the start within those 30 s.
 
+[GW-1701](bug-gw-1701.md) has since made that time as long as a consumer may take between two polls.
+
 **A try that failed.** The claim was made to list each group's client IDs, and a group whose members all came with other IDs had its run ended. The marked test then passed, given a new client ID.
 But a consumer with `latest` that is replaced while its gateway is down looks the same if each process has its own ID. It went on at offset 22 in place of 11. That is the more common story, so the change was dropped.
 `ResumedOffsetsTest#aGroupWhoseConsumerIsReplacedWhileItsGatewayIsDownSkipsNothing` keeps it.

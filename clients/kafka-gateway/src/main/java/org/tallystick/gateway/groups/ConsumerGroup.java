@@ -78,8 +78,10 @@ final class ConsumerGroup {
         this(awaited, _ -> {});
     }
 
-    /** @param onRunEnded is called when the last of the consumers that have had partitions goes, with when that was last heard.
-     *     For one that was dismissed, it is the earliest time
+    /**
+     * @param onRunEnded is called when the last of the consumers that have had partitions goes, with the time from which a lapse may have made
+     *     that drop its ID. It is a session before it was last heard, since its last requests can be taken after the lapse. For one that was
+     *     dismissed, it is the earliest time
      */
     ConsumerGroup(AwaitedConsumers awaited, LongConsumer onRunEnded) {
         this.awaited = awaited;
@@ -295,7 +297,8 @@ final class ConsumerGroup {
 
     private void onGone(GroupConsumer consumer) {
         if (consumer.hasRun) {
-            endRunIfNoneIsLeft(consumer.isDismissed ? Long.MIN_VALUE : consumer.heardAtMillis);
+            endRunIfNoneIsLeft(
+                    consumer.isDismissed ? Long.MIN_VALUE : consumer.heardAtMillis - consumer.terms.sessionTimeoutMs());
         }
     }
 
@@ -397,7 +400,8 @@ final class ConsumerGroup {
         }
         GroupConsumer consumer = consumers.get(id);
         if (consumer == null) {
-            return unknown(instanceId);
+            // Without an ID it may be the holder itself, after its own count of the session has run out.
+            return id.isEmpty() ? Errors.UNKNOWN_MEMBER_ID : unknown(instanceId);
         }
         if (claimedGeneration != generation) {
             return Errors.ILLEGAL_GENERATION;

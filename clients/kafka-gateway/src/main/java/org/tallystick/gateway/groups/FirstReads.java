@@ -39,6 +39,8 @@ public final class FirstReads {
     /** How long consumers that a lapse has cost their sessions take to join again. */
     private static final long RETURN_MILLIS = 30_000;
 
+    private static final long MAX_RETURN_MILLIS = TimeUnit.MINUTES.toMillis(30);
+
     private final GatewayApp app;
     private final OffsetStore store;
     private final ScheduledExecutorService thread;
@@ -51,6 +53,7 @@ public final class FirstReads {
     private CompletableFuture<Void> lastTry = CompletableFuture.completedFuture(null);
     private long tickedAtMillis = GroupCoordinator.now();
     private long lapsedAtMillis = tickedAtMillis;
+    private long returnsUntilMillis = tickedAtMillis;
     private boolean mayHaveAbandonedRuns = true;
 
     FirstReads(GatewayApp app, OffsetStore store, ScheduledExecutorService thread) {
@@ -197,6 +200,11 @@ public final class FirstReads {
         store.endRunOf(group);
     }
 
+    /** Call it at a lapse, with the longest time that a consumer may take between two polls. A busy one joins again only at its next. */
+    void expectReturnsWithin(long millis) {
+        returnsUntilMillis = Math.max(returnsUntilMillis, GroupCoordinator.now() + Math.min(millis, MAX_RETURN_MILLIS));
+    }
+
     /** Call it several times a second. */
     void onTick(boolean isServing) {
         noteLapse(!isServing);
@@ -213,7 +221,8 @@ public final class FirstReads {
 
     /** Call it now and then, while the claim is valid and no consumer of the last gateway is awaited. */
     void endRunsExceptOf(Set<String> running) {
-        if (mayHaveAbandonedRuns && GroupCoordinator.now() - lapsedAtMillis > RETURN_MILLIS) {
+        if (mayHaveAbandonedRuns
+                && GroupCoordinator.now() > Math.max(lapsedAtMillis + RETURN_MILLIS, returnsUntilMillis)) {
             mayHaveAbandonedRuns = false;
             var _ = store.endRunsExceptOf(running)
                     .whenCompleteAsync((_, error) -> mayHaveAbandonedRuns |= error != null, thread);
@@ -222,7 +231,7 @@ public final class FirstReads {
 
     /** Call it now and then, while the claim is valid. */
     void tidy() {
-        watch.onTime(GroupCoordinator.now());
+        var _ = note(watch.onTime(GroupCoordinator.now()), Map.of());
         if (!owed.isEmpty() && lastTry.isDone()) {
             var _ = storeOwed();
         }

@@ -131,6 +131,7 @@ public final class GroupCoordinator {
     private final Future<?> ticks;
     private boolean hasInherited;
     private long tickCount;
+    private long tickedAtMillis;
 
     /** @param thread the claim's */
     public GroupCoordinator(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread) {
@@ -208,6 +209,11 @@ public final class GroupCoordinator {
         }
         inherit();
         long nowMillis = clock.nowMillis();
+        if (clock.hasStoodSince(tickedAtMillis)) {
+            firstReads.expectReturnsWithin(
+                    traces().mapToLong(ConsumerTrace::rebalanceMillis).max().orElse(0));
+        }
+        tickedAtMillis = nowMillis;
         firstReads.onTick(claim.isValid());
         if (!claim.isValid()) {
             sharedGroups.onOutage();

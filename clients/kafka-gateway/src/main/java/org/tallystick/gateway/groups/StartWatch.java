@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import org.tallystick.client.model.TopicPartition;
  * have one {@link ClientName} are told in turn. If they cannot be, nothing counts until as many have begun as were told.
  * Any client of that name may be the group's, so the lowest offset counts at which one has begun. No end counts
  * while a connection has looked up nothing but the start and has yet to fetch, since the group would skip its backlog if that is its member.
+ * It has one turn for that, because a monitor never fetches.
  */
 final class StartWatch {
     /** How long a consumer may take to begin, before another group of its name is told. */
@@ -53,6 +55,9 @@ final class StartWatch {
         long lowest = Long.MAX_VALUE;
         boolean hasAnyAtTheEnd;
         boolean isSettled;
+
+        /** When it was first seen to have enough beginners, and yet to be unsettled. */
+        long heldUpAtMillis = Long.MAX_VALUE;
 
         boolean isInItsTurn(long nowMillis) {
             return nowMillis - toldAtMillis < TURN_MILLIS;
@@ -160,6 +165,10 @@ final class StartWatch {
                                 .anyMatch(its -> its.isAboutToBeginBelow(round.lowest)))) {
             return List.of();
         }
+        return settle(round, partition);
+    }
+
+    private List<Beginning> settle(Round round, TopicPartition partition) {
         round.isSettled = true;
         round.generationsByGroup.forEach((group, generation) -> begun.put(new Reader(group, partition), generation));
         while (begun.size() > MAX_ENTRIES) {
@@ -183,8 +192,19 @@ final class StartWatch {
         rounds.values().forEach(its -> its.values().removeIf(round -> round.generationsByGroup.containsKey(group)));
     }
 
-    synchronized void onTime(long nowMillis) {
+    synchronized List<Beginning> onTime(long nowMillis) {
+        var starts = new ArrayList<Beginning>();
+        rounds.values()
+                .forEach(its -> its.forEach((partition, round) -> {
+                    if (!round.isSettled && round.beginners >= round.generationsByGroup.size()) {
+                        round.heldUpAtMillis = Math.min(round.heldUpAtMillis, nowMillis);
+                        if (nowMillis - round.heldUpAtMillis >= TURN_MILLIS) {
+                            starts.addAll(settle(round, partition));
+                        }
+                    }
+                }));
         rounds.values().forEach(its -> its.values().removeIf(round -> nowMillis - round.activeAtMillis > WATCH_MILLIS));
         rounds.values().removeIf(Map::isEmpty);
+        return starts;
     }
 }

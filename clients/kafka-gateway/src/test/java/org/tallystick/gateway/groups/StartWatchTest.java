@@ -83,6 +83,18 @@ class StartWatchTest {
     }
 
     @Test
+    void orOnceItHasHadItsTurnToFetch() {
+        tell("billing");
+        watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);
+        beginAtTheEnd(1, 7);
+
+        assertThat(watch.onTime(1000)).isEmpty();
+        assertThat(watch.onTime(1000 + StartWatch.TURN_MILLIS))
+                .containsExactly(new Beginning("billing", ORDERS, 7, true));
+        assertThat(watch.onFetch(CLIENT, 2, ORDERS, 0)).containsExactly(new Beginning("billing", ORDERS, 0, true));
+    }
+
+    @Test
     void orToBeReadingAlready() {
         tell("billing");
         watch.onOtherLookedUp(CLIENT, 2, ORDERS, 0);

@@ -639,6 +639,27 @@ class ResumedOffsetsTest {
         assertThat(offsets.getLast()).isEqualTo(offsets.getFirst());
     }
 
+    /** As a busy librdkafka consumer does, which has dropped its member ID in the outage and joins at its next poll. */
+    @Test
+    void norDoesOneWhoseConsumerComesBackLateUnderANewId() throws IOException, InterruptedException {
+        client.createTopic(ORDERS.topic(), 1).join();
+        publish(1);
+        Map<String, Object> member = Map.of("group.instance.id", "one", "session.timeout.ms", 25_000);
+        long first;
+        try (var before = new UncommittedReader("latest", member);
+                var _ = gatewayOf(profile)) {
+            first = firstOffsetOf(before);
+        }
+
+        try (var _ = gatewayOf(profile)) {
+            assertThat(offsetOf("latest", ORDERS)).isEqualTo(first);
+            Thread.sleep(Duration.ofSeconds(35));
+            try (var after = new UncommittedReader("latest", member)) {
+                assertThat(firstOffsetOf(after)).isEqualTo(first);
+            }
+        }
+    }
+
     /** Those that a consumer with {@code latest} gets, and then its successor. */
     private List<Long> firstOffsetsAroundAnOutage(String laterReset, String laterClientId) throws IOException {
         client.createTopic(ORDERS.topic(), 1).join();
