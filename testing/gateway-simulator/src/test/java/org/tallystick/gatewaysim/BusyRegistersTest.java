@@ -39,7 +39,7 @@ class BusyRegistersTest extends GatewayStory {
                 () -> CompletableFuture.completedFuture(
                         process.connect(process.profile()).savedPositions("billing")));
 
-        int saves = repeatPastTheRetention(save -> in(process, () -> positions.save(bookmarksAt(save))));
+        int saves = repeatPastTheRetention(process, save -> in(process, () -> positions.save(bookmarksAt(save))));
 
         assertThat(in(process, positions::load).byPartition()).isEqualTo(bookmarksAt(saves - 1));
     }
@@ -55,9 +55,10 @@ class BusyRegistersTest extends GatewayStory {
         new Random(0).nextBytes(megabyte);
         IntStream.range(0, 26).forEach(_ -> in(gateway, () -> ballast.write(megabyte)));
 
-        int producers = repeatPastTheRetention(number -> assertThat(
-                        produce(gateway, batch(newProducer(gateway), 0, 0, "record " + number)))
-                .isEqualTo(Errors.NONE));
+        int producers = repeatPastTheRetention(
+                gateway,
+                number -> assertThat(produce(gateway, batch(newProducer(gateway), 0, 0, "record " + number)))
+                        .isEqualTo(Errors.NONE));
 
         assertThat(log()).hasSize(producers).doesNotHaveDuplicates();
     }
@@ -79,15 +80,16 @@ class BusyRegistersTest extends GatewayStory {
         exchange.runUntil(enacted::isDone);
     }
 
-    /** Returns how often it has run. No step may wait for long. */
-    private int repeatPastTheRetention(IntConsumer step) {
+    /** Returns how often it has run. No step may wait for long once its requests have arrived. */
+    private int repeatPastTheRetention(SimulatedGateway gateway, IntConsumer step) {
         long seconds = RETENTION.toSeconds() * 5 / 4;
         long endMicros = simulation.world.nowMicros() + seconds * World.SECOND;
         int steps = 0;
         while (simulation.world.nowMicros() < endMicros) {
-            long beganMicros = simulation.world.nowMicros();
+            long beganMicros = simulation.world.nowMicros() - gateway.requestsInTransitMicros;
             step.accept(steps++);
-            assertThat(simulation.world.nowMicros() - beganMicros).isLessThan(3 * World.SECOND);
+            assertThat(simulation.world.nowMicros() - gateway.requestsInTransitMicros - beganMicros)
+                    .isLessThan(3 * World.SECOND);
         }
         return steps;
     }

@@ -70,6 +70,7 @@ final class KafkaLink implements Inflow {
         awaited.add(call);
         world.trace("client", () -> "asks " + gateway + ": " + request);
         toGateway(() -> unread.add(() -> take(call, request, (short) version)));
+        gateway.requestsInTransitMicros += lastArrivalMicros - world.nowMicros();
         world.after(gateway.isAlive ? timeoutMicros : World.MILLISECOND, () -> {
             if (!call.received.isDone()) {
                 close();

@@ -36,6 +36,10 @@ final class SimulatedGateway {
     final SimulatedThread clientThread = new SimulatedThread(this);
     final List<SimulatedThread> threads = List.of(new SimulatedThread(this), new SimulatedThread(this));
     final List<KafkaLink> links = new ArrayList<>();
+
+    /** For how long the simulated network has kept clients' requests from it, all together. Now and then one takes seconds. */
+    long requestsInTransitMicros;
+
     long dateErrorMillis;
     boolean isAlive = true;
     boolean isFrozen;
