@@ -8,6 +8,6 @@
 
 **Fix.** At the end of the audit's first round after a start, a node with a former seal writes each such object anew under the present one. If that fails, the next round tries again. The guide asks for two rounds.
 
-**Cost.** While `formerSeal` is set, each start costs one more listing and about two reads for each partition.
+**Cost.** While `formerSeal` is set, each start costs one more listing and a read for each partition.
 
 **Test.** `ColdFolderTest#whatNeverExpiresIsSealedAnewWhileTheFormerSealIsKnown`.

@@ -68,7 +68,7 @@ public final class GivenUpSegments {
         return branches;
     }
 
-    /** Call it once all that {@link #lostIn} has returned is stored elsewhere. */
+    /** Call it once all that {@link #lostIn} has returned is stored elsewhere. A {@linkplain LostTopics lost topic's} segments may then expire. */
     public void noteRescue() throws IOException {
         var all = new LinkedHashSet<>(bucket.rescued());
         if (all.addAll(handedOut)) {
@@ -79,13 +79,6 @@ public final class GivenUpSegments {
     /** The last recovery that the node had enacted when it wrote to the store. */
     public RecoveryBases enacted() throws IOException {
         return bucket.decisions().map(StoredDecisions::enacted).orElse(RecoveryBases.NONE);
-    }
-
-    /** Their messages are now stored elsewhere, so a {@linkplain LostTopics lost topic's} segments may expire. */
-    public void release(int partition) throws IOException {
-        if (!bucket.namesAfter(partition, "", 1).isEmpty()) {
-            bucket.putRelease(partition);
-        }
     }
 
     private record Segments(NodeBucket bucket, List<SegmentName> names, long keptHeight, List<RescuedHeights> rescued)

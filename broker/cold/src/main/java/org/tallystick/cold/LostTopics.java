@@ -26,10 +26,8 @@ final class LostTopics {
         long statedAt = local.recoveryStatedAt();
         if (statedAt > 0 && isLongAgo(statedAt)) {
             for (int partition : parts.bucket().partitions()) {
-                if (local.isLost(partition)
-                        && parts.store().height(partition) == 0
-                        && parts.bucket().isReleased(partition)) {
-                    delete(partition);
+                if (local.isLost(partition) && parts.store().height(partition) == 0) {
+                    deleteIfRescued(partition);
                 }
             }
         }
@@ -47,21 +45,22 @@ final class LostTopics {
     }
 
     /** Later rounds go on with a long one. */
-    private void delete(int partition) throws IOException {
+    private void deleteIfRescued(int partition) throws IOException {
         NodeBucket bucket = parts.bucket();
         List<SegmentName> names = bucket.namesAfter(partition, "", NodeBucket.KEYS_PER_LISTING);
-        if (!names.isEmpty()) {
-            bucket.deleteResumePoint(partition);
+        List<RescuedHeights> rescued = bucket.rescued().stream()
+                .filter(done -> done.partition() == partition)
+                .toList();
+        if (names.isEmpty() || !names.stream().allMatch(name -> rescued.stream().anyMatch(done -> done.covers(name)))) {
+            return;
         }
+        bucket.deleteResumePoint(partition);
         for (String start : bucket.startsAfter(partition, "")) {
             bucket.deleteStart(partition, start);
         }
         for (SegmentName name : names) {
             bucket.delete(name);
             parts.counters().expiredSegments.increment();
-        }
-        if (names.size() < NodeBucket.KEYS_PER_LISTING) {
-            bucket.deleteRelease(partition);
         }
     }
 }

@@ -169,20 +169,6 @@ final class NodeBucket {
         delete(resumeKeyOf(partition));
     }
 
-    /** Notes that an operator has rescued the messages of a partition which a recovery keeps nothing of. */
-    void putRelease(int partition) throws IOException {
-        store(releaseKeyOf(partition), seal.close(releaseKeyOf(partition), new byte[0]));
-    }
-
-    boolean isReleased(int partition) throws IOException {
-        return sealed(partition, "the release", releaseKeyOf(partition), _ -> true)
-                .isPresent();
-    }
-
-    void deleteRelease(int partition) throws IOException {
-        delete(releaseKeyOf(partition));
-    }
-
     void putRescued(List<RescuedHeights> all) throws IOException {
         store(rescuesKey(), seal.close(rescuesKey(), new ByteWriter().list(all).toArray()));
     }
@@ -300,7 +286,6 @@ final class NodeBucket {
             renewSealOf(governanceKeyOf(afterHeight));
         }
         for (int partition : partitions()) {
-            renewSealOf(releaseKeyOf(partition));
             for (String name : startsAfter(partition, "")) {
                 renewSealOf(startFolderOf(partition) + name);
             }
@@ -459,10 +444,6 @@ final class NodeBucket {
 
     private String resumeKeyOf(int partition) {
         return folderOf(partition) + "resume";
-    }
-
-    private String releaseKeyOf(int partition) {
-        return folderOf(partition) + "rescued";
     }
 
     private String startFolderOf(int partition) {

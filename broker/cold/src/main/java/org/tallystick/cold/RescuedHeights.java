@@ -1,5 +1,6 @@
 package org.tallystick.cold;
 
+import org.tallystick.cold.segment.SegmentName;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -13,6 +14,11 @@ import org.tallystick.ledger.codec.Encodable;
 record RescuedHeights(int plan, int partition, int branch, long afterHeight, long lastHeight) implements Encodable {
     boolean has(long height) {
         return height > afterHeight && height <= lastHeight;
+    }
+
+    /** For a segment of its partition. */
+    boolean covers(SegmentName name) {
+        return name.recovery() == branch && has(name.afterHeight() + 1) && has(name.lastHeight());
     }
 
     static RescuedHeights read(ByteReader in) {

@@ -545,7 +545,6 @@ class ColdFolderTest extends ColdHistoryContract {
         trimMostOfIt();
         node.pass(3 * ColdNode.SETTINGS.auditMillis());
         NodeBucket before = bucketUnder(ColdNode.SEAL);
-        before.putRelease(PARTITION);
         before.putRescued(List.of(new RescuedHeights(1, PARTITION, 0, 0, 1)));
         long governanceHeight = log.head().height() - 1;
         before.putGovernance(node.store.read(PARTITION, governanceHeight, 1).orElseThrow());
@@ -560,7 +559,6 @@ class ColdFolderTest extends ColdHistoryContract {
         assertThat(after.decisions()).isPresent();
         assertThat(after.start(PARTITION, start)).isPresent();
         assertThat(after.governanceAfter(governanceHeight)).isPresent();
-        assertThat(after.isReleased(PARTITION)).isTrue();
         assertThat(after.rescued()).hasSize(1);
     }
 

@@ -319,7 +319,13 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
                         .header()
                         .recordCount())
                 .isOne();
-        givenUp.release(lost.partitionId(0));
+        givenUp.noteRescue();
+        SimulatedBucket unread =
+                Objects.requireNonNull(member(NORTH_PORT).storage().bucket());
+        GivenUpSegments passedOver =
+                unread.open().givenUpBy(new Seat(exchange.context().keyring().latest(), 0, NORTH_PORT));
+        assertThat(passedOver.lostIn(1, lost.partitionId(0), _ -> 1_000)).isEmpty();
+        passedOver.noteRescue();
         publishAndCool(RETAINED_MESSAGES);
         assertThat(bucket.segments()).anyMatch(name -> name.partition() == lost.partitionId(0));
 
@@ -334,6 +340,9 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
                 .anyMatch(name -> name.partition() == partition);
         assertThat(Objects.requireNonNull(member(INSURER).storage().bucket()).segments())
                 .as("the segments of a member that has not rescued them")
+                .anyMatch(name -> name.partition() == lost.partitionId(0));
+        assertThat(unread.segments())
+                .as("those of one whose rescue did not read them")
                 .anyMatch(name -> name.partition() == lost.partitionId(0));
     }
 

@@ -126,11 +126,6 @@ public final class Rescue {
         if (cold != null) {
             cold.noteRescue();
         }
-        for (int partition : partitions) {
-            if (cold != null && bases.of(partition).height() == 0) {
-                cold.release(partition);
-            }
-        }
     }
 
     /** Batches that have no certificate here, lowest first. Another node may have had one. */
