@@ -772,6 +772,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-1602](bug-ops-1602.md) | OPS-1602: a change of the seal made a sound store count as damaged |
 | [bug-ops-1603](bug-ops-1603.md) | OPS-1603: a node could not restart during its second rotation of keys |
 | [bug-ops-1661](bug-ops-1661.md) | OPS-1661: a late rescue let segments expire that it had never read |
+| [bug-ops-1701](bug-ops-1701.md) | OPS-1701: `sign` said that a partition would stay halted, and it would not have |
 | [bug-ops-1407](bug-ops-1407.md) | OPS-1407: `enact` promised that a second recovery would save a late member's decisions |
 | [bug-core-1403](bug-core-1403.md) | CORE-1403: a folder that was rebuilt before the vote got the new level's stamp |
 | [bug-ops-1301](bug-ops-1301.md) | OPS-1301: metrics showed a newcomer under its predecessor's name |

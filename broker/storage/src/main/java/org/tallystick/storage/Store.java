@@ -333,8 +333,8 @@ public final class Store implements Journal, History, AutoCloseable {
     }
 
     @Override
-    public Map<Integer, List<HeightSpan>> holes() {
-        return new HoleList(blocks).find();
+    public Map<Integer, List<HeightSpan>> holes(Map<Integer, Long> coldEnds) {
+        return new HoleList(blocks).find(coldEnds);
     }
 
     @Override

@@ -84,6 +84,17 @@ final class RecoveryAttempt {
         reportAsItIs(machine);
     }
 
+    /** Other reports here leave out what a store holds beyond a gap, since no simulated member supplies that. */
+    void reportWithWhatIsStranded(SimulatedMachine machine) {
+        report(machine);
+        int member = machine.member();
+        long nowMillis = machine.clock().dateMillis();
+        reports.put(
+                member,
+                machine.whileStoppedWithWhatIsStranded(replica -> replica.report(number, keyOf(member), nowMillis))
+                        .report());
+    }
+
     /** As if its object store were down, and the operator overlooked the note. */
     void reportAsItIs(SimulatedMachine machine) {
         world.trace(machine, () -> "reports for recovery " + number);

@@ -392,6 +392,41 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
                 .noneMatch(ScarceHistory::halts);
     }
 
+    /** OPS-1701. The emptied nodes will go on from their resume points. */
+    @Test
+    void aStoreThatGoesOnBehindAHoleCountsAsPastIt() {
+        long height = member(CUSTOMS).store().startHeight(partition) + 8;
+        reporting = RecoveryAttempt::reportWithWhatIsStranded;
+
+        RecoveryAttempt attempt = report(all.subList(0, 3), all, _ -> all.forEach(machine -> lose(machine, height)));
+
+        assertThat(attempt.scarceHistory())
+                .anyMatch(hole -> hole.holders().isEmpty() && hole.lacking().size() == all.size())
+                .noneMatch(ScarceHistory::halts);
+    }
+
+    @Test
+    void whatItHoldsThereIsNotCalledLost() {
+        long height = member(CUSTOMS).store().startHeight(partition) + 8;
+        reporting = RecoveryAttempt::reportWithWhatIsStranded;
+
+        RecoveryAttempt attempt = report(all.subList(0, 3), all, _ -> {
+            all.subList(0, 3).forEach(machine -> lose(machine, height + 10));
+            all.subList(3, 7).forEach(machine -> lose(machine, height));
+        });
+
+        assertThat(attempt.scarceHistory()).isEmpty();
+    }
+
+    private void lose(SimulatedMachine machine, long height) {
+        SimulatedBucket bucket = Objects.requireNonNull(machine.storage().bucket());
+        List<SegmentName> holding = bucket.segments().stream()
+                .filter(name -> name.partition() == partition && name.holds(height))
+                .toList();
+        assertThat(holding).isNotEmpty();
+        bucket.lose(key -> holding.stream().anyMatch(name -> key.endsWith(name.text())));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void historyIsScarceOnlyWhileLiarsCouldBeAllItsHolders(int wholeStores) {

@@ -42,8 +42,12 @@ public interface History {
         return Optional.empty();
     }
 
-    /** By partition and in order, the untrimmed heights of which it finds no copy now. It reads no batch, and so finds no rot. */
-    default Map<Integer, List<HeightSpan>> holes() {
+    /**
+     * By partition and in order, the untrimmed heights of which it finds no copy now. It reads no batch, and so finds no rot.
+     *
+     * @param coldEnds how far cold history goes on behind a gap at a log's end. That gap is then among the holes
+     */
+    default Map<Integer, List<HeightSpan>> holes(Map<Integer, Long> coldEnds) {
         return Map.of();
     }
 

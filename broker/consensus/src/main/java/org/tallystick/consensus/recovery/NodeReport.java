@@ -46,7 +46,7 @@ import org.tallystick.ledger.roster.Roster;
  * @param lastPlaced in group 0, the last placement that its governance log states, or null if there is none
  * @param children in group 0, how many groups follow it directly, by its governance log. This is its bare word
  * @param unreadable the locks of the partitions whose last batches are damaged, and whose claims therefore end earlier
- * @param holes what it cannot read below its heads, as after the loss of its cold history. This is its bare word too
+ * @param holes what it cannot read below its heads, or below the end of its cold history. This is its bare word too
  * @param approved the signatures of {@code enacted}, if the node has them
  */
 public record NodeReport(

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.tallystick.consensus.durable.HeightSpan;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Group;
 
 /**
@@ -17,7 +18,7 @@ import org.tallystick.ledger.roster.Group;
  * serve them. A liar can only pass for a holder, and cannot make an honest member's copy count as gone.
  *
  * @param holders the reporters that have these heights or have trimmed them, by their own word
- * @param lacking the reporters whose logs have a hole there
+ * @param lacking the reporters whose logs or stores have a hole there, and go on behind it
  * @param halts true if no node can fetch them, and too few have passed them to be a quorum (P8)
  */
 public record ScarceHistory(HeightSpan heights, Set<Integer> holders, Set<Integer> lacking, boolean halts) {
@@ -37,13 +38,22 @@ public record ScarceHistory(HeightSpan heights, Set<Integer> holders, Set<Intege
             report.holes()
                     .forEach(hole -> holes.computeIfAbsent(hole.partition(), _ -> new ArrayList<>())
                             .add(hole));
+            var heights = new TreeMap<Integer, Long>();
             for (NodeReport.Claim claim : report.claims()) {
                 if (claim.head() != null) {
-                    List<HeightSpan> own = fewOf(holes.getOrDefault(claim.partition(), List.of()));
-                    logs.computeIfAbsent(claim.partition(), _ -> new ArrayList<>())
-                            .add(new Log(report.member(), claim.head().header().height(), own));
+                    heights.put(claim.partition(), claim.head().header().height());
                 }
             }
+            // A hole above the head is a gap in cold history. A running node gets past that by its resume point.
+            for (QuorumProof end : report.unreadable()) {
+                int partition = end.leaf().partition();
+                List<HeightSpan> own = holes.get(partition);
+                if (own != null && own.getLast().lastHeight() > heights.getOrDefault(partition, 0L)) {
+                    heights.merge(partition, end.leaf().height(), Math::max);
+                }
+            }
+            heights.forEach((partition, height) -> logs.computeIfAbsent(partition, _ -> new ArrayList<>())
+                    .add(new Log(report.member(), height, fewOf(holes.getOrDefault(partition, List.of())))));
         }
 
         List<ScarceHistory> below(IntToLongFunction floors, Group group) {

@@ -69,6 +69,7 @@ public final class StoppedReplica {
 
     private final SortedMap<Integer, DamagedHistoryException> damage = new TreeMap<>();
     private final SortedMap<Integer, QuorumProof> stranded = new TreeMap<>();
+    private final SortedMap<Integer, Long> coldEnds = new TreeMap<>();
     private final SortedMap<Integer, LockChain> foundLocks = new TreeMap<>();
 
     public StoppedReplica(Seat seat, RecoveredState recovered, Journal journal, History history) {
@@ -87,6 +88,11 @@ public final class StoppedReplica {
 
     /** The node's cold history holds batches up to this certificate, beyond a gap at the end of its log. Only {@link Spares} have those. */
     public void addStranded(QuorumProof end) {
+        coldEnds.merge(end.leaf().partition(), end.leaf().height(), Math::max);
+        strand(end);
+    }
+
+    private void strand(QuorumProof end) {
         stranded.merge(end.leaf().partition(), end, (one, other) -> other.leaf().outranks(one.leaf()) ? other : one);
     }
 
@@ -108,7 +114,7 @@ public final class StoppedReplica {
         }
         boolean isStranded = certifiedHeightBelow(end) > history.height(partition);
         if (isStranded) {
-            addStranded(end);
+            strand(end);
         }
         return isStranded;
     }
@@ -162,7 +168,7 @@ public final class StoppedReplica {
                 .flatMap(stored -> Stream.ofNullable(stored.lock()))
                 .forEach(lock -> unreadable.putIfAbsent(lock.leaf().partition(), lock));
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
-        List<HeightSpan> holes = history.holes().values().stream()
+        List<HeightSpan> holes = history.holes(coldEnds).values().stream()
                 .flatMap(ofOne -> ScarceHistory.fewOf(ofOne).stream())
                 .toList();
         journal.appendAndSync(List.of(status.withReport(number, reportCounter)));

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.tallystick.consensus.durable.HeightSpan;
 import org.tallystick.storage.archive.Block;
 
@@ -20,21 +21,29 @@ public final class HoleList {
     }
 
     /** What lies in a store that cannot be reached is among them, since nothing shows that it is still there. */
-    public Map<Integer, List<HeightSpan>> find() {
+    public Map<Integer, List<HeightSpan>> find(Map<Integer, Long> coldEnds) {
         var holes = new TreeMap<Integer, List<HeightSpan>>();
-        for (int partition : blocks.storeState.partitions()) {
-            List<HeightSpan> offDisk = offDisk(partition);
+        var partitions = new TreeSet<>(blocks.storeState.partitions());
+        partitions.addAll(coldEnds.keySet());
+        for (int partition : partitions) {
+            long head = blocks.storeState.bounds(partition).head().height();
+            List<HeightSpan> offDisk = offDisk(partition, head);
+            long end = coldEnds.getOrDefault(partition, head);
+            if (end > head) {
+                offDisk.add(new HeightSpan(partition, head + 1, end));
+            }
             if (!offDisk.isEmpty()) {
-                holes.put(
-                        partition, without(inCold(partition, offDisk.getFirst().firstHeight()), offDisk));
+                HeightSet named = inCold(partition, offDisk.getFirst().firstHeight());
+                // Whatever the names say, the log could not be led on from there.
+                named.remove(head, head + 1);
+                holes.put(partition, without(named, offDisk));
             }
         }
         return holes;
     }
 
-    private List<HeightSpan> offDisk(int partition) {
+    private List<HeightSpan> offDisk(int partition, long head) {
         var stretches = new ArrayList<HeightSpan>();
-        long head = blocks.storeState.bounds(partition).head().height();
         for (long reached = blocks.storeState.startHeight(partition); reached < head; ) {
             long first = reached + 1;
             reached = endOfBlockAt(partition, first);

@@ -1,6 +1,7 @@
 package org.tallystick.simulator.machine;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.cold.BackupUpdate;
 import org.tallystick.cold.ColdCounters;
+import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.PeerMessage;
@@ -84,6 +86,24 @@ public final class SimulatedMachine {
     public <T> T whileStopped(Function<StoppedReplica, T> tool) {
         return onDisk((store, recovered) ->
                 tool.apply(new StoppedReplica(seatNow(), recovered, records -> storage.append(store, records), store)));
+    }
+
+    /** The same, but the tool is also told what the object store holds beyond a gap. */
+    public <T> T whileStoppedWithWhatIsStranded(Function<StoppedReplica, T> tool) {
+        return onDisk((store, recovered) -> {
+            Journal journal = records -> storage.append(store, records);
+            var replica = new StoppedReplica(seatNow(), recovered, journal, store);
+            try {
+                Objects.requireNonNull(storage.bucket())
+                        .open()
+                        .updateOf(store, journal, seatNow(), _ -> {})
+                        .stranded()
+                        .addTo(replica);
+            } catch (IOException outage) {
+                throw new UncheckedIOException(outage);
+            }
+            return tool.apply(replica);
+        });
     }
 
     /**
