@@ -20,4 +20,6 @@ Both trade the wrong answer for a leak of what an encrypted topic promises to hi
 - The gateway and the library could number an encrypted topic's partitions by a secret permutation, and place keys by Kafka's hash. That touches every offset, position, receipt and growth.
 - The gateway could stop such a job aloud. Streams' assignment shows which topics a task reads together, but not whether it joins or only merges them, so jobs that are right today would stop too.
 
+**The remedy was run.** With `repartition()` on both inputs of the tester's job, all 100 payments found their account.
+
 **Marked test.** `EncryptedTopicTest#aKeyHasThePartitionThatAJoinExpects`.

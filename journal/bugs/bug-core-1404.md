@@ -18,3 +18,4 @@ Two other ways were weighed, and not built.
 If an outage begins between a batch's attestations and its certificate, the subscriber counts as held up until it ends, since that batch may have been acknowledged.
 
 **Tests.** `ReadAfterWriteTest#aSubscriberThatLacksTheMessageIsNotCalledIdle` fails without the fix. `QueryHandlerTest`, `ServingBoundsTest` and `UnservedPartitionsTest` cover the new answers and their bound.
+The tester's script then had no wrong answer in 669 tries with four members, though it seldom showed the bug before. Another model had none in 13,326 tries while it killed, paused and wiped nodes.
