@@ -51,6 +51,9 @@ final class ConnectRun {
         IntStream.range(600, 700).forEach(this::append);
         startWorker(GatewayRig.freePort());
         awaitCopied(700);
+
+        stage.feedThroughAnOutage(700, 1300, this::append);
+        awaitCopied(1300);
     }
 
     private TallyProcess startWorker(int port) throws IOException {
@@ -65,6 +68,8 @@ final class ConnectRun {
                 offset.storage.topic=customs.connect-offsets
                 status.storage.topic=customs.connect-status
                 producer.enable.idempotence=true
+                offset.flush.timeout.ms=2147483647
+                task.shutdown.graceful.timeout.ms=2147483647
                 key.converter=org.apache.kafka.connect.storage.StringConverter
                 value.converter=org.apache.kafka.connect.storage.StringConverter
                 plugin.discovery=service_load

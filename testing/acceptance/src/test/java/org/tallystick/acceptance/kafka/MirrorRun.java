@@ -48,8 +48,7 @@ final class MirrorRun {
                     .all()
                     .get();
             abortATransaction(atKafka);
-            IntConsumer send = n -> producer.send(
-                    new ProducerRecord<>("orders", n % PARTITIONS, yesterdayMillis + n, "key " + n, "message " + n));
+            IntConsumer send = n -> producer.send(record(n));
             IntStream.range(0, 300).forEach(send);
             old.alterConsumerGroupOffsets("behind", Map.of(new TopicPartition("orders", 0), new OffsetAndMetadata(1)))
                     .all()
@@ -100,6 +99,14 @@ final class MirrorRun {
             behind.subscribe(List.of(COPY));
             assertThat(GatewayRig.poll(behind, 900)).hasSize(900);
         }
+        try (var producer = stage.rig.producer(atKafka)) {
+            stage.feedThroughAnOutage(900, 1500, n -> producer.send(record(n)));
+        }
+        assertCopied(1500);
+    }
+
+    private ProducerRecord<String, String> record(int n) {
+        return new ProducerRecord<>("orders", n % PARTITIONS, yesterdayMillis + n, "key " + n, "message " + n);
     }
 
     /** It takes the first two offsets of each partition. */

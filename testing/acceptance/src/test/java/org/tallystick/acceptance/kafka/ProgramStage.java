@@ -23,6 +23,8 @@ final class ProgramStage implements AutoCloseable {
     final Path profile;
     final String gateways;
 
+    private final int firstPort;
+    private final String options;
     private final List<TallyProcess> processes = new ArrayList<>();
     private @Nullable ActiveFault tampering;
 
@@ -31,12 +33,18 @@ final class ProgramStage implements AutoCloseable {
         this.profile = rig.newProfile(0, app);
         int[] ports = {GatewayRig.freePort(), GatewayRig.freePort()};
         this.gateways = "127.0.0.1:" + ports[0] + ",127.0.0.1:" + ports[1];
+        this.firstPort = ports[0];
+        this.options = options;
         for (int port : ports) {
-            processes.add(rig.tally(
-                    ("gateway --profile " + profile + " --port " + port + " --cluster " + gateways + " " + options)
-                            .strip()));
-            processes.getLast().awaitOutput("ready:");
+            startGateway(port);
         }
+    }
+
+    private void startGateway(int port) {
+        processes.add(rig.tally(
+                ("gateway --profile " + profile + " --port " + port + " --cluster " + gateways + " " + options)
+                        .strip()));
+        processes.getLast().awaitOutput("ready:");
     }
 
     /** Gives out the numbers 20 ms apart. The gateways' own member tampers from now on, and halfway the serving gateway is killed. */
@@ -54,6 +62,20 @@ final class ProgramStage implements AutoCloseable {
         await(
                 "the member had tampered with what the program read",
                 () -> Objects.requireNonNull(tampering).fired() > 0);
+    }
+
+    /** Follows {@link #feedThroughFaults}. After a quarter of the numbers the other gateway is killed too, and none runs for 25 s. */
+    void feedThroughAnOutage(int from, int to, IntConsumer feed) throws InterruptedException {
+        for (int n = from; n < to; n++) {
+            feed.accept(n);
+            Thread.sleep(20);
+            if (n == from + (to - from) / 4) {
+                processes.get(1).close();
+            } else if (n == (from + to) / 2) {
+                Thread.sleep(25_000);
+                startGateway(firstPort);
+            }
+        }
     }
 
     /** @param jars names a file with their paths, which {@code tools/kafka-programs} has written */
