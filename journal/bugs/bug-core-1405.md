@@ -7,4 +7,5 @@
 **Cause, from the run's record.** All 160 were in one of four partitions. Only there had a batch of that producer been logged and not acknowledged, 57 ms before the outage. It was the first to fail.
 The producer had logged only 12 records there, so its run had not reached the 16 batches after which it keeps its publisher ID. The new gateway therefore could not rule out that the logged record was another producer's.
 
-That is the last of the cases that [NEW-KAFKA-70](bug-new-kafka-70.md#the-search) leaves open. Nothing was changed, and the scenario will fail again whenever its outage meets such a batch.
+**Fix.** That was a case of NEW-KAFKA-70. [Sessions now show whose the record is](bug-new-kafka-70.md#sessions-show-where-an-id-was-passed-on), and that page names the test.
+The scenario has since held twice with this seed and seven members, and once without the recovery. A seed does not fix whether the outage meets such a batch, and that was not looked up in those runs.

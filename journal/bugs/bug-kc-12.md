@@ -11,3 +11,6 @@
 **Test.** `KafkaConnectionTest`.
 
 What is left has a marked test there too.
+
+**An attempt at the rest.** In a draft every such request paid the deposit, or waited for it. On a gateway with a heap of 400 MB, 3,000 connections then asked at once for a list of 3,000 partitions. The heap held with the draft and without it, and a further client of that user waited 3.3 s in place of 1.1 s. That was one run of each.
+So the draft showed no gain, and it leaves a user without spare memory unanswered. It was dropped. Sharing out the processor has not been tried.
