@@ -1,6 +1,7 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.Start;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.node.local.LocalNode;
 
 /** What a consumer group keeps through an outage, and through a restart of its gateway. */
@@ -75,13 +77,32 @@ class GroupThroughFaultsTest {
     /** A static member does not leave as it closes, so it stands for one that has yet to find the new gateway. */
     @Test
     void aConsumerThatIsAwaitedKeepsANativeReaderOut() {
+        restartWhileAConsumerIsAway();
+
+        assertThatThrownBy(() -> resumeANativeReaderOf(partition.topic())).hasMessageContaining("Kafka's consumers");
+    }
+
+    /** A running reader calls the same roll once its lease has lapsed. */
+    @Test
+    @KnownBug("LIB-1701")
+    void butNotOneOfAnotherTopic() {
+        String other = rig.topic(1);
+        try (var earlier = rig.consumer("group.id=desk")) {
+            earlier.commitSync(Map.of(partition, new OffsetAndMetadata(0)), GatewayRig.PATIENCE);
+        }
+        restartWhileAConsumerIsAway();
+
+        for (int start = 0; start < 3; start++) {
+            assertThatCode(() -> resumeANativeReaderOf(other)).doesNotThrowAnyException();
+        }
+    }
+
+    private void restartWhileAConsumerIsAway() {
         memberThatHasRead("group.instance.id=one", "session.timeout.ms=290000").close();
         rig.killAndRestartGateway();
         try (var tool = rig.consumer("group.id=desk")) {
             tool.committed(Set.of(partition), GatewayRig.PATIENCE);
         }
-
-        assertThatThrownBy(() -> resumeANativeReaderOf(partition.topic())).hasMessageContaining("Kafka's consumers");
     }
 
     @Test
