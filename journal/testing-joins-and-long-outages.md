@@ -20,7 +20,7 @@ Each showed in two runs of two of its final script, and its control passed once.
 | LIB-1601 | A native reader is told that Kafka's consumers read a topic which they have never read. | A gateway's restart, and any later rebalance |
 | LIB-1602 | A native reader starts beside Kafka's consumers of its name, and both get the messages. | A frozen holder |
 
-With Kafka's own broker in the gateway's place, GW-1601, GW-1602 and CONN-1602 did not show, in one run each. CONN-1606 was not compared in that way, and Kafka probably has it too.
+With Kafka's own broker in the gateway's place, GW-1601, GW-1602 and CONN-1602 did not show, in one run each. CONN-1606 was compared later, and [Kafka has it too](bugs/bug-conn-1606.md).
 
 A first script for GW-1602 showed it in only two runs of four. Its consumer's busy time depended on how many records one poll brought, so the final one fixes that time. The run against Kafka used the first script. Two first scripts for LIB-1603, which paused nothing, did not show it.
 

@@ -19,6 +19,7 @@ Nor can a gateway that does not run keep the worker from stopping its tasks. Kaf
 Each cell is one run, and the worker gave up its tasks in all of them.
 
 **Tests.** `tools/kafka-programs mirror connect` now ends each run with 25 s without a gateway. `./check` leaves those out.
+Without the timeouts, `mirror` fails with 1,651 copies of 1,500 records. `connect` passed without them in its one such run, although its task's graceful stop failed too. Its progress probably reached the log before the successor looked. So for Connect the need for them is only inferred.
 
 **What remains.** A worker that is killed has stored nothing. By reading, neither has one that is cut off while another takes its tasks. Both copy their last minute again, with any broker. The gateway cannot see a worker's timeouts, so it cannot refuse one that lacks them.
 
