@@ -17,6 +17,6 @@ the holders report from empty folders and supply from their old ones. The hole i
 - Rebuilt nodes could take a resume point from a supply. No certificate proves its marks of retention, and a stopped node has them only for its head. Without them the nodes would expect different checkpoints.
 
 **Cost and limits.** The intact messages behind the hole lose their place in the log and must be rescued, as in [KB-4](bug-kb-4.md). A report has a further field, and takes one look-up in the index for each block and a listing of the store. That time was not measured on a large node.
-A report finds no rot below its head. A liar that claims the missing heights hides the `LOSS`, and `sign` then says only that they rest on its word. A hole that the plan keeps is printed, and is not in the governance log. The limit of `CoreWallTest` rose by 169 lines for this and OPS-1408.
+A report finds no rot below its head. A liar that claims the missing heights hides the `LOSS`, and `sign` then says only that they rest on its word. A hole that the plan keeps is printed, and is not in the governance log. The limit of `CoreWallTest` rose by 182 lines for this and OPS-1408.
 
 **Tests.** `BackupWithColdHistoryTest#aTopicGoesOnAfterARecoveryThoughEveryStoreHasLostItsOlderMessages`, which now follows the advice of `sign`, and the two cases after it. `RecoverCommandTest#noPlanIsSignedUnawaresThatKeepsWhatNobodyCanRead`.

@@ -4,13 +4,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.tallystick.client.Subscriber;
-import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Start;
@@ -19,6 +20,7 @@ import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.ProducerIds;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 
@@ -31,6 +33,11 @@ import org.tallystick.ledger.governance.Topic;
  */
 final class ForgottenRuns {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+    /** A batch that is sent outlasts a moment without a quorum, as when busy nodes step down. So must one that is looked for. */
+    private static final Duration QUORUM_WAIT = Duration.ofSeconds(5);
+
+    private static final long PAUSE_MILLIS = 200;
 
     /** Looks for one record below an offset. */
     private final class Search implements MessageHandler {
@@ -128,11 +135,22 @@ final class ForgottenRuns {
         long fromMillis = Math.max(
                 beganAtMillis - GatewayApp.CLOCKS_APART_MILLIS,
                 app.policy().timestampLead().firstCertifiedFor(stampMillis));
-        TallyClient client = app.client();
-        return client.offsetAt(partition, untilMillis)
-                .thenCompose(end -> client.offsetAt(partition, fromMillis)
+        long giveUpAtNanos = System.nanoTime() + QUORUM_WAIT.toNanos();
+        return offsetAt(partition, untilMillis, giveUpAtNanos)
+                .thenCompose(end -> offsetAt(partition, fromMillis, giveUpAtNanos)
                         .thenCompose(start -> start >= end
                                 ? DONE
                                 : lanes.inTurn(partition, () -> new Search(first, end).from(partition, start))));
+    }
+
+    private CompletableFuture<Long> offsetAt(TopicPartition partition, long millis, long giveUpAtNanos) {
+        return app.client()
+                .offsetAt(partition, millis)
+                .exceptionallyCompose(
+                        error -> KafkaErrors.is(Failure.UNAVAILABLE, error) && System.nanoTime() - giveUpAtNanos < 0
+                                ? DONE.thenComposeAsync(
+                                        _ -> offsetAt(partition, millis, giveUpAtNanos),
+                                        CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS))
+                                : CompletableFuture.failedFuture(error));
     }
 }
