@@ -302,3 +302,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-seals-and-retentions](testing-seals-and-retentions.md) | Upgrades and the operator's tools at 391f78ea3, partly on an older build, with three finds. |
 | [testing-holes-in-history](testing-holes-in-history.md) | The fixes of recoveries and governance at caa4797b0, with one find, and second checks of changed tests. |
 | [testing-copies-and-relays](testing-copies-and-relays.md) | The fixes of the client and of the gateway's producers up to 68a3be164, with three finds. |
+| [testing-sessions-through-outages](testing-sessions-through-outages.md) | The fixes of groups and positions up to 9245613a2, with four finds. |
