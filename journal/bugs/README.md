@@ -586,6 +586,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-gw-1655](bug-gw-1655.md) | GW-1655: a kafkajs producer with `acks=0` lost its records at a standby |
 | [bug-conn-1603](bug-conn-1603.md) | CONN-1603: an older origin header let an encrypted record into a plain dead-letter topic |
 | [bug-conn-1604](bug-conn-1604.md) | CONN-1604: a rival made a Connect sink drop the dead letters of a plain topic |
+| [bug-conn-1701](bug-conn-1701.md) | CONN-1701: a rival keeps a Kafka app from creating a shared topic (open) |
+| [bug-conn-1702](bug-conn-1702.md) | CONN-1702: a dead letter that keeps only some headers passes as plain (open) |
 | [bug-conn-1605](bug-conn-1605.md) | CONN-1605: a rival's record killed a Streams job that only copied bytes |
 | [bug-ci-1655](bug-ci-1655.md) | CI-1655: a test counted its own network's delay against the gateway |
 | [bug-gw-1801](bug-gw-1801.md) | GW-1801: kafkajs and kafka-python could not copy a record of an encrypted topic |
@@ -774,6 +776,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-1603](bug-ops-1603.md) | OPS-1603: a node could not restart during its second rotation of keys |
 | [bug-ops-1661](bug-ops-1661.md) | OPS-1661: a late rescue let segments expire that it had never read |
 | [bug-ops-1701](bug-ops-1701.md) | OPS-1701: `sign` said that a partition would stay halted, and it would not have |
+| [bug-ops-1702](bug-ops-1702.md) | OPS-1702: `sign` does not foretell a halt where the stores lack a resume point (open) |
 | [bug-ops-1407](bug-ops-1407.md) | OPS-1407: `enact` promised that a second recovery would save a late member's decisions |
 | [bug-core-1403](bug-core-1403.md) | CORE-1403: a folder that was rebuilt before the vote got the new level's stamp |
 | [bug-ops-1301](bug-ops-1301.md) | OPS-1301: metrics showed a newcomer under its predecessor's name |

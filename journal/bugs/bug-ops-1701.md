@@ -8,6 +8,6 @@
 
 **Fix.** A report lists its holes up to the end of its cold history, and counts as a log of that length. The format is the same, and the limit of `CoreWallTest` rose by 19 lines.
 
-**Limit.** It does not look whether the store has a resume point behind the hole. If not, the `LOSS` is printed but the halt is not foretold. That loses nothing, and a further recovery ends it.
+**Limit.** It does not look whether the store has a resume point behind the hole. If not, the `LOSS` is printed but the halt is not foretold. That loses nothing, and a further recovery ends it. It is [OPS-1702](bug-ops-1702.md).
 
 **Test.** `BackupWithColdHistoryTest#aStoreThatGoesOnBehindAHoleCountsAsPastIt` and `whatItHoldsThereIsNotCalledLost`.

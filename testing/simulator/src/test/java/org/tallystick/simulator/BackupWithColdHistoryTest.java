@@ -406,6 +406,22 @@ class BackupWithColdHistoryTest extends SevenMemberStory {
     }
 
     @Test
+    @KnownBug("OPS-1702")
+    void withoutAResumePointThereTheHaltIsForetold() {
+        long height = member(CUSTOMS).store().startHeight(partition) + 8;
+        reporting = RecoveryAttempt::reportWithWhatIsStranded;
+
+        RecoveryAttempt attempt = report(all.subList(0, 3), all, _ -> {
+            all.forEach(machine -> lose(machine, height));
+            all.subList(3, 7)
+                    .forEach(machine ->
+                            Objects.requireNonNull(machine.storage().bucket()).lose(key -> key.endsWith("/resume")));
+        });
+
+        assertThat(attempt.scarceHistory()).anyMatch(ScarceHistory::halts);
+    }
+
+    @Test
     void whatItHoldsThereIsNotCalledLost() {
         long height = member(CUSTOMS).store().startHeight(partition) + 8;
         reporting = RecoveryAttempt::reportWithWhatIsStranded;

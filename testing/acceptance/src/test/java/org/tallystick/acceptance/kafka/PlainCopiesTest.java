@@ -1,7 +1,9 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 
 /** Frameworks' own topics that were made before their app could read an encrypted one, and so are plain. */
@@ -133,6 +138,46 @@ class PlainCopiesTest {
         send(copyOf(fetchedFrom("of-a-rival", false, "secrets"), "copies"));
 
         assertThat(rig.log("copies")).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("CONN-1702")
+    void aDeadLetterThatNamesAnEncryptedOriginIsRefusedThoughItKeepsOnlySomeHeaders() {
+        rig.client.createTopic("filtered", 1).join();
+        var letter = copyOf(fetchedFrom("third-secrets", true), "filtered", "third-secrets");
+        letter.headers().remove("tallystick.decrypted");
+
+        Throwable refusal = catchThrowable(() -> send(letter, OF_CONNECT));
+
+        assertThat(rig.log("filtered")).as("the plain topic").isEmpty();
+        assertThat(refusal).hasCauseInstanceOf(PolicyViolationException.class);
+    }
+
+    @Test
+    @KnownBug("CONN-1701")
+    void aRivalsEncryptedTopicKeepsNoAppFromCreatingASharedOne() throws Exception {
+        AppSet both = AppSet.of(
+                rig.exchange.roster().memberName(0), rig.exchange.roster().memberName(2));
+        Map<String, String> shared = Map.of(
+                "tallystick.readers",
+                rig.exchange.roster().memberName(2) + ","
+                        + rig.exchange.roster().memberName(3));
+        rig.announceKey(2);
+        int port = GatewayRig.freePort();
+        try (var _ = rig.startGateway(port, rig.newProfile(2, "listed"), "").awaitOutput("ready:");
+                var admin = Admin.create(rig.settings("bootstrap.servers=127.0.0.1:" + port))) {
+            admin.createTopics(List.of(new NewTopic("shared-before", 1, (short) 1).configs(shared)))
+                    .all()
+                    .get();
+            rig.client
+                    .createTopic(new CreateTopic("unasked", 1)
+                            .with(new Access(both, both))
+                            .encrypted())
+                    .join();
+
+            var later = new NewTopic("shared-after", 1, (short) 1).configs(shared);
+            assertThatCode(() -> admin.createTopics(List.of(later)).all().get()).doesNotThrowAnyException();
+        }
     }
 
     private static ConsumerRecord<String, String> fetchedFrom(String topic, boolean isEncrypted, String... origins) {
