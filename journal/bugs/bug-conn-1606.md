@@ -23,4 +23,6 @@ Without the timeouts, `mirror` fails with 1,651 copies of 1,500 records. `connec
 
 **What remains.** A worker that is killed has stored nothing. By reading, neither has one that is cut off while another takes its tasks. Both copy their last minute again, with any broker. The gateway cannot see a worker's timeouts, so it cannot refuse one that lacks them.
 
+A second model read the argument above and agreed. Since only settings have changed, the bug stays on the list of open ones. It has no marked test, because `./check` runs neither program.
+
 **Cost.** While no gateway runs, a worker that is told to stop may wait for one. A task that hangs holds up its worker's rebalance.
