@@ -587,7 +587,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1603](bug-conn-1603.md) | CONN-1603: an older origin header let an encrypted record into a plain dead-letter topic |
 | [bug-conn-1604](bug-conn-1604.md) | CONN-1604: a rival made a Connect sink drop the dead letters of a plain topic |
 | [bug-conn-1701](bug-conn-1701.md) | CONN-1701: a rival keeps a Kafka app from creating a shared topic (open) |
-| [bug-conn-1702](bug-conn-1702.md) | CONN-1702: a dead letter that keeps only some headers passes as plain (open) |
+| [bug-conn-1702](bug-conn-1702.md) | CONN-1702: a dead letter that keeps only some headers passed as plain |
 | [bug-conn-1605](bug-conn-1605.md) | CONN-1605: a rival's record killed a Streams job that only copied bytes |
 | [bug-ci-1655](bug-ci-1655.md) | CI-1655: a test counted its own network's delay against the gateway |
 | [bug-gw-1801](bug-gw-1801.md) | GW-1801: kafkajs and kafka-python could not copy a record of an encrypted topic |

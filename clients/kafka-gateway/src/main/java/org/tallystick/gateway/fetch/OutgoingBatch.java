@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
+import org.tallystick.gateway.wire.PlainCopies;
 import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.codec.MalformedException;
@@ -66,7 +67,13 @@ final class OutgoingBatch {
         long recovery = LeaderSchedule.recoveryOf(message.positionAfter().view());
         // Not through the message, which would keep what it has unpacked.
         try {
-            return add(message.decode(), verified, message.timeMillis(), recovery);
+            Content content = message.decode();
+            List<RecordHeader> headers = verified;
+            if (!message.isOpened() && PlainCopies.namesAnOrigin(content)) {
+                headers = new ArrayList<>(verified);
+                headers.addFirst(flag(VerifiedHeaders.PLAIN));
+            }
+            return add(content, headers, message.timeMillis(), recovery);
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
             marked.add(flag(VerifiedHeaders.UNDECODABLE));

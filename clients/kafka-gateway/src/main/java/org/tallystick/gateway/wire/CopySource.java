@@ -9,6 +9,9 @@ import org.apache.kafka.common.header.Header;
 public enum CopySource {
     PLAIN_TOPIC,
     ENCRYPTED_TOPIC,
+
+    /** It has been fetched and has neither mark. Most plain records are so, and so is any whose mark has been dropped. */
+    SOME_TOPIC,
     UNKNOWN;
 
     public static CopySource of(Header[] headers) {
@@ -17,8 +20,10 @@ public enum CopySource {
             if (header.key().equals(VerifiedHeaders.DECRYPTED)) {
                 return ENCRYPTED_TOPIC;
             }
-            if (header.key().equals(VerifiedHeaders.CHAIN_HASH)) {
+            if (header.key().equals(VerifiedHeaders.PLAIN)) {
                 source = PLAIN_TOPIC;
+            } else if (source == UNKNOWN && header.key().equals(VerifiedHeaders.CHAIN_HASH)) {
+                source = SOME_TOPIC;
             }
         }
         return source;

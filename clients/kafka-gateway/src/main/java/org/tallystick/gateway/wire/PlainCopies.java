@@ -108,6 +108,7 @@ public final class PlainCopies {
             boolean isSecret = switch (sources.get(i)) {
                 case PLAIN_TOPIC -> false;
                 case ENCRYPTED_TOPIC -> isOfConnect || isDerivedFromASecret || isAnySecret(origins, app);
+                case SOME_TOPIC -> isDerivedFromASecret || isAnySecret(origins, app);
                 case UNKNOWN ->
                     isDerivedFromASecret
                             || isAnySecret(origins, app)
@@ -117,6 +118,11 @@ public final class PlainCopies {
                 throw refusalOf(topic);
             }
         }
+    }
+
+    /** If so, a copy of it is told from a dead letter of that origin only by {@link VerifiedHeaders#PLAIN}. */
+    public static boolean namesAnOrigin(Content record) {
+        return !originsOf(record).isEmpty();
     }
 
     private static List<String> originsOf(Content record) {

@@ -141,7 +141,6 @@ class PlainCopiesTest {
     }
 
     @Test
-    @KnownBug("CONN-1702")
     void aDeadLetterThatNamesAnEncryptedOriginIsRefusedThoughItKeepsOnlySomeHeaders() {
         rig.client.createTopic("filtered", 1).join();
         var letter = copyOf(fetchedFrom("third-secrets", true), "filtered", "third-secrets");
