@@ -12,4 +12,4 @@ It was a regression of the fix of CONN-1603.
 
 **Limit.** A letter that has lost its mark and names no origin is taken, like any record that an app copies by itself. Connect strips no header from its own, so for it that takes a fetch through a gateway of the previous release.
 
-**Test.** `PlainCopiesTest#aDeadLetterThatNamesAnEncryptedOriginIsRefusedThoughItKeepsOnlySomeHeaders` failed before the fix.
+**Test.** `PlainCopiesTest#aDeadLetterThatNamesAnEncryptedOriginIsRefusedThoughItKeepsOnlySomeHeaders` failed before the fix. The scripts of CONN-1603, CONN-1604, CONN-1605 and GW-1801 still find the product right.
