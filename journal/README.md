@@ -303,3 +303,4 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [testing-holes-in-history](testing-holes-in-history.md) | The fixes of recoveries and governance at caa4797b0, with one find, and second checks of changed tests. |
 | [testing-copies-and-relays](testing-copies-and-relays.md) | The fixes of the client and of the gateway's producers up to 68a3be164, with three finds. |
 | [testing-sessions-through-outages](testing-sessions-through-outages.md) | The fixes of groups and positions up to 9245613a2, with four finds. |
+| [testing-marks-of-plain-records](testing-marks-of-plain-records.md) | A short test of two fixes of the gateway at a62d6847c, with one find. |

@@ -46,6 +46,8 @@ LIB-202 showed its open bug. CORE-205 showed its bug too, and then passed with i
 | `rolling` with seven members, seed 140102, voting for the right level | 24b0ea64c | It held. A model that had not changed that scenario found it as strict as before. |
 | 3,200 mixed seeds from 58000001 | 60a959a25 | 3,197 passed. Two others are [CLIENT-611](bugs/bug-client-611.md), and one is [CLIENT-1401](bugs/bug-client-1401.md). |
 | All 224 planted bugs | 391f78ea3 | 223 were caught. The other is [CI-1602](bugs/bug-ci-1602.md), and is caught since. |
+| `combined` with seven members, seed 160101 | 76575f0ca | It held, with 403,648 acknowledged messages. |
+| 2,000 mixed seeds from 61000001 | 76575f0ca | 1,999 passed. The other is [CLIENT-1901](bugs/bug-client-1901.md). |
 | 57 more of the bugs' scripts, without their controls | 34 on 4b8dffdf1, 23 on 60a959a25 | 55 found the product right, and CHK-5 showed its open bug. REV-6 gave no verdict, because the lone reader that moves its position is now refused. |
 
 A model that had not made them read the changes since e5fc271fd to `RollbackMarkTest`, `RollingUpgradeTest`, `LocalIdentityTest`, `NewcomersNamespaceTest` and `UpgradeFromLevelOneTest`.

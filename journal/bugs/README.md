@@ -591,6 +591,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-conn-1605](bug-conn-1605.md) | CONN-1605: a rival's record killed a Streams job that only copied bytes |
 | [bug-ci-1655](bug-ci-1655.md) | CI-1655: a test counted its own network's delay against the gateway |
 | [bug-gw-1801](bug-gw-1801.md) | GW-1801: kafkajs and kafka-python could not copy a record of an encrypted topic |
+| [bug-gw-1901](bug-gw-1901.md) | GW-1901: a plain record's dead letter is refused for its topic's name (open) |
+| [bug-client-1901](bug-client-1901.md) | CLIENT-1901: a restarted publisher is told that a logged message was not published (open) |
 | [bug-gw-1802](bug-gw-1802.md) | GW-1802: a timestamp a little too far ahead made producers without idempotence double or reorder records |
 | [bug-gw-1503](bug-gw-1503.md) | GW-1503: a gateway refused every record after the members' clocks had been corrected |
 | [bug-gw-1504](bug-gw-1504.md) | GW-1504: a kafkajs producer stayed with a gateway that sent it away |

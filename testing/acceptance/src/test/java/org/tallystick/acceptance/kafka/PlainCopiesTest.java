@@ -153,6 +153,14 @@ class PlainCopiesTest {
     }
 
     @Test
+    @KnownBug("GW-1901")
+    void aPlainRecordsDeadLetterIsTakenWhateverItsTopicIsCalled() {
+        var letter = copyOf(fetchedFrom("more-notes", false), "secrets-dlt", "more-notes");
+
+        assertThatCode(() -> send(letter, OF_CONNECT)).doesNotThrowAnyException();
+    }
+
+    @Test
     @KnownBug("CONN-1701")
     void aRivalsEncryptedTopicKeepsNoAppFromCreatingASharedOne() throws Exception {
         AppSet both = AppSet.of(
