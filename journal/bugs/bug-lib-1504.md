@@ -17,4 +17,4 @@ The previous release rejects a claim with a further note. So each client is an e
 A script with two members each of librdkafka and aiokafka did not show the bug on the old code, in one run each with restarts, with an outage of 30 s, and with freezes and a restart. With the fix, only the outage was run, and was right too.
 
 **Cost.** The claim is written when a client begins or ends its wait. A tool with such a client's host and client ID is now held back after a restart too. If the nodes of the leases go down, a waiting client waits until they are back.
-A client whose gateway dies before it has stored the first refusal is not listed. That is among the starts within seconds which KC-3 names.
+A client whose gateway dies before [its first refusal](bug-ci-1604.md) is not listed. That is among the starts within seconds which KC-3 names.

@@ -140,7 +140,7 @@ public final class GroupCoordinator {
         this.thread = thread;
         this.clock = new SessionClock(claim::isValid);
         this.order = new StepQueue(thread);
-        this.sharedGroups = new SharedGroups(app, waiters, thread);
+        this.sharedGroups = new SharedGroups(app, waiters, this::storeConsumers, thread);
         this.offsetStore = new OffsetStore(app, claim, sharedGroups, thread);
         this.firstReads = new FirstReads(app, offsetStore, thread);
         this.movedGroups = new MovedGroups(offsetStore, thread);

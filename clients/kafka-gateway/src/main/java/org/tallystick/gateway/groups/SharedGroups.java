@@ -31,12 +31,15 @@ final class SharedGroups {
     private final RollCall rollCall;
     private final Map<Reading, Seen> seen = new HashMap<>();
     private final WaitingClients waiters;
+    private final Supplier<CompletableFuture<Void>> storeWaiters;
 
     private CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
     private long lookedAtMillis = GroupCoordinator.now();
 
-    SharedGroups(GatewayApp app, WaitingClients waiters, Executor thread) {
+    SharedGroups(
+            GatewayApp app, WaitingClients waiters, Supplier<CompletableFuture<Void>> storeWaiters, Executor thread) {
         this.waiters = waiters;
+        this.storeWaiters = storeWaiters;
         this.app = app;
         this.thread = thread;
         this.rollCall = new RollCall(app.client());
@@ -66,32 +69,42 @@ final class SharedGroups {
                     .exceptionally(_ -> Optional.empty());
         }
         return lease.handleAsync(
-                (beat, error) -> {
-                    if (error != null) {
-                        seen.remove(reading);
-                    }
-                    if (error != null || (beat.isPresent() && !hasLapsed(reading, beat.get()))) {
-                        waiters.add(waiter);
-                        throw new CoordinatorNotAvailableException("A native reader has the topic under that name.");
-                    }
-                    if (hasWaited) {
-                        waiters.remove(waiter);
-                    }
-                    return null;
-                },
-                thread);
+                        (beat, error) -> {
+                            boolean isNews = error == null && !seen.containsKey(reading);
+                            if (error != null) {
+                                seen.remove(reading);
+                            }
+                            if (error != null || (beat.isPresent() && !hasLapsed(reading, beat.get()))) {
+                                waiters.add(waiter);
+                                return refuse(reading, hasWaited, isNews);
+                            }
+                            if (hasWaited) {
+                                waiters.remove(waiter);
+                            }
+                            return CompletableFuture.<Void>completedFuture(null);
+                        },
+                        thread)
+                .thenCompose(answer -> answer);
+    }
+
+    /** A client is first told to wait only once the next gateway would hold it back too. */
+    private CompletableFuture<Void> refuse(Reading reading, boolean hasWaited, boolean isNews) {
+        CompletableFuture<Void> listed = hasWaited ? CompletableFuture.completedFuture(null) : storeWaiters.get();
+        return listed.handle((_, _) -> {
+            if (isNews) {
+                LOG.warn(
+                        "The consumers of the group {} of {} wait, because a native reader has {} under that name. Let one kind of reader use it.",
+                        reading.group(),
+                        app.name(),
+                        reading.topic());
+            }
+            throw new CoordinatorNotAvailableException("A native reader has the topic under that name.");
+        });
     }
 
     private boolean hasLapsed(Reading reading, Beat beat) {
         long nowMillis = GroupCoordinator.now();
         Seen last = seen.get(reading);
-        if (last == null) {
-            LOG.warn(
-                    "The consumers of the group {} of {} wait, because a native reader has {} under that name. Let one kind of reader use it.",
-                    reading.group(),
-                    app.name(),
-                    reading.topic());
-        }
         if (last == null || !last.beat.equals(beat)) {
             last = new Seen(beat, nowMillis);
             seen.put(reading, last);
