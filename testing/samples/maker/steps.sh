@@ -94,6 +94,48 @@ make_clean() {
     stop
 }
 
+# The samples that level 2 was the first to have.
+make_apps_and_cold() {
+    copy clean apps
+    start
+    for member in "${members[@]}"; do
+        signed_by "$member" keys announce
+        signed_by "$member" credential issue desk --out "$member.profile"
+    done
+    tally topic create customs.sealed --encrypted --readers customs,north-port --retention unlimited --profile customs.profile
+    release customs.sealed 0 4 --profile customs.profile
+    signed_by customs topic readers customs.sealed customs,south-port
+    release customs.sealed 5 9 --profile customs.profile
+    tally receipt customs.sealed --offset 7 --out sealed.receipt --profile customs.profile
+    tally open sealed.receipt --out opened.receipt --profile customs.profile
+
+    tally topic create customs.grown --partitions 2 --retention unlimited
+    order() { seq -f "order $1-%g" "$2" "$3" | tally publish customs.grown --partition "$1"; }
+    order 0 0 2
+    order 1 0 2
+    tally subscribe customs.grown --group sharers --share --from-beginning --max 6
+    tally topic grow customs.grown --partitions 3
+    order 0 3 3
+    order 2 0 1
+
+    tally topic create customs.runs --retention unlimited
+    through_gateway client.profile KILL NumberedBatches >producer.ids
+    stop
+
+    copy clean cold
+    for member in "${members[@]}"; do
+        mkdir "$member/cold"
+        (umask 077 && openssl rand -hex 32 >"$member/cold.key")
+        sed -i 's/"keys" :/"cold" : {"folder" : "cold", "seal" : "cold.key", "keepSeconds" : 2, "uploadSeconds" : 1, "segmentKib" : 16},\n  &/' "$member/node.json"
+    done
+    start
+    tally topic create customs.archive --partitions 2 --retention unlimited
+    for first in 0 1000 2000; do release customs.archive $first $((first + 999)); done
+    has_left_the_disks() { fill customs.archive && ! grep -rqa 'release 1500' ./*/data; }
+    await has_left_the_disks
+    stop
+}
+
 # The samples that every level has besides "clean".
 make_the_usual() {
     copy clean mid-vote
