@@ -61,4 +61,14 @@ To hand it over as unreadable still gives it to the app, and would have the brie
 
 **What is left** is a choice between this bug and the brief's demand that signatures stay off the hot path. With twice the cores the third attempt nearly meets the targets. A topic's `--check-signatures` makes that choice today.
 
-**Test.** `TagsTest#noSubscriberIsGivenAMessageThatCanHaveNoValidReceipt` is marked.
+**What a subscriber can do.** The bug stays, but a subscriber now pays for the check only where it needs it, message by message.
+
+| Way | Kept | Why |
+|---|---|---|
+| `Message.isSigned()`, from the slice that the message came in | Yes | It needs no request, and works from one member. It also checks the credential, as a receipt does. |
+| Fetch the receipt and verify it | It already worked | It takes a round trip and five more signatures for each message. |
+| A header on each record of `__receipts.TOPIC` | Yes | A Kafka app in any language can ask about one offset, and needs no verifier. |
+| That header on every record of the topic itself | No | The gateway would check every signature for every consumer, which is the fourth attempt again. |
+| `signed` in every line of `tally subscribe --json` | Only with `--check-signatures` | The same cost, for whoever reads a backlog. |
+
+**Tests.** `TagsTest#noSubscriberIsGivenAMessageThatCanHaveNoValidReceipt` is marked. `TagsTest#aSubscriberCanTellAMessageWithNoValidReceiptFromASignedOne` shows the check, and `UnsignedMessageTest` shows all three ways on real nodes.

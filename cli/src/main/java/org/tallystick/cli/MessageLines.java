@@ -40,7 +40,7 @@ final class MessageLines {
         return line.toByteArray();
     }
 
-    static byte[] json(Message message, boolean isTerminal) {
+    static byte[] json(Message message, boolean checksSignature, boolean isTerminal) {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("topic", message.topic())
@@ -53,6 +53,9 @@ final class MessageLines {
             json.put("undecodableBase64", message.plainRecord());
         }
         json.put("chainHash", message.chainHash().toString()).put("possiblyStale", message.possiblyStale());
+        if (checksSignature) {
+            json.put("signed", message.isSigned());
+        }
         // JSON escapes only the controls of ASCII.
         return (isTerminal ? SafeText.printable(json.toString()) : json.toString()).getBytes(StandardCharsets.UTF_8);
     }

@@ -95,6 +95,15 @@ final class SubscribeCommand implements Callable<Integer> {
                     + " this, only the value is printed, with any line feed in it as \\n.")
     private boolean json;
 
+    // It costs a check of a signature for each request, which would slow every reader of a backlog. So it is off by
+    // default.
+    // Turn it on for messages that you act on and may have to prove. See journal/bugs/bug-kc-10.md.
+    @Option(
+            names = "--check-signatures",
+            description = "With --json, add `signed`, which is false if the message has no valid receipt, so that its"
+                    + " publisher could disown it.")
+    private boolean checksSignatures;
+
     @Option(names = "--raw", description = "Write each value byte for byte, with nothing between them.")
     private boolean isRaw;
 
@@ -199,6 +208,9 @@ final class SubscribeCommand implements Callable<Integer> {
         if (isRaw && json) {
             throw new CommandException("Give only one of --raw and --json.");
         }
+        if (checksSignatures && !json) {
+            throw new CommandException("--check-signatures adds a field to each JSON object. Give --json too.");
+        }
         if (shares && group == null) {
             throw new CommandException("--share divides a topic among a group's readers. Name the group with --group.");
         }
@@ -273,7 +285,9 @@ final class SubscribeCommand implements Callable<Integer> {
             out.write(value);
             return;
         }
-        byte[] line = json ? MessageLines.json(message, isTerminal) : MessageLines.plain(message, isTerminal);
+        byte[] line = json
+                ? MessageLines.json(message, checksSignatures, isTerminal)
+                : MessageLines.plain(message, isTerminal);
         if (!json && !isTerminal && line.length != value.length && !hasWarnedOfLineFeeds) {
             hasWarnedOfLineFeeds = true;
             System.err.println(

@@ -117,6 +117,27 @@ class TagsTest extends SevenMemberStory {
     @Test
     @KnownBug("KC-10")
     void noSubscriberIsGivenAMessageThatCanHaveNoValidReceipt() {
+        List<Message> given = subscribeToReleases();
+
+        publishUnsigned(INSURER, EAST_BANK, EVERYONE.toArray(Integer[]::new));
+        exchange.runFor(5 * SECOND);
+
+        assertThat(given).map(Message::offset).isEmpty();
+    }
+
+    @Test
+    void aSubscriberCanTellAMessageWithNoValidReceiptFromASignedOne() {
+        List<Message> given = subscribeToReleases();
+        publishUnsigned(INSURER, EAST_BANK, EVERYONE.toArray(Integer[]::new));
+        exchange.runUntil(() -> member(CUSTOMS).height(RELEASES) == 1);
+
+        publishAndWait("release");
+        exchange.runUntil(() -> given.size() == 2);
+
+        assertThat(given).map(Message::isSigned).containsExactly(false, true);
+    }
+
+    private List<Message> subscribeToReleases() {
         var given = new ArrayList<Message>();
         var handler = new MessageHandler() {
             @Override
@@ -135,11 +156,7 @@ class TagsTest extends SevenMemberStory {
         new AppProcess(exchange.context(), exchange.newApp(SOUTH_PORT, "reader"), ClientOptions.DEFAULT).use(client -> {
             var _ = client.newSubscriber(handler).subscribe(releases.name(), Start.beginning());
         });
-
-        publishUnsigned(INSURER, EAST_BANK, EVERYONE.toArray(Integer[]::new));
-        exchange.runFor(5 * SECOND);
-
-        assertThat(given).map(Message::offset).isEmpty();
+        return given;
     }
 
     @Test

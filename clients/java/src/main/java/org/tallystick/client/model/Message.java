@@ -8,7 +8,9 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.RosterProof;
 
 /**
  * A verified message. Its record is decoded on first use, so a batch of records that unpack to a mebibyte each costs
@@ -22,7 +24,7 @@ public final class Message {
     private final PublisherId publisher;
     private final Roster roster;
     private final int epoch;
-    private final long session;
+    private final @Nullable Slice slice;
     private final long sequence;
     private final ByteBuffer record;
     private final Source source;
@@ -38,7 +40,11 @@ public final class Message {
     /** The member that served a message, and whether it said that it was cut off from the quorum. */
     public record Source(int member, boolean possiblyStale) {}
 
-    /** @param epoch that of its batch */
+    /**
+     * One that no slice backs, as an app's own tests may need.
+     *
+     * @param epoch that of its batch
+     */
     public Message(
             Position after,
             PublisherId publisher,
@@ -47,16 +53,20 @@ public final class Message {
             long sequence,
             ByteBuffer record,
             Source source) {
-        this(after, publisher, roster, epoch, 0, sequence, record, source);
+        this(after, publisher, roster, epoch, null, sequence, record, source);
     }
 
-    /** @param session that of its slice */
-    public Message(
+    /** @param index that of the record in the slice */
+    public Message(Position after, Slice slice, int index, Roster roster, int epoch, ByteBuffer record, Source source) {
+        this(after, slice.publisher(), roster, epoch, slice, slice.firstSequence() + index, record, source);
+    }
+
+    private Message(
             Position after,
             PublisherId publisher,
             Roster roster,
             int epoch,
-            long session,
+            @Nullable Slice slice,
             long sequence,
             ByteBuffer record,
             Source source) {
@@ -64,7 +74,7 @@ public final class Message {
         this.publisher = publisher;
         this.roster = roster;
         this.epoch = epoch;
-        this.session = session;
+        this.slice = slice;
         this.sequence = sequence;
         this.record = record;
         this.source = source;
@@ -77,7 +87,7 @@ public final class Message {
         this.publisher = sealed.publisher;
         this.roster = sealed.roster;
         this.epoch = sealed.epoch;
-        this.session = sealed.session;
+        this.slice = sealed.slice;
         this.sequence = sealed.sequence;
         this.record = sealed.record;
         this.source = sealed.source;
@@ -152,7 +162,16 @@ public final class Message {
 
     /** The one in which its publisher signed it. Under one ID it never falls in a partition. */
     public long session() {
-        return session;
+        return slice == null ? 0 : slice.session();
+    }
+
+    /**
+     * Checks the publisher's signature, which a subscriber otherwise leaves out. If this is false, the message is still in the log and
+     * from that publisher, but it has no valid receipt, so the publisher could disown it before an outsider. Call it before you act on a
+     * message that you may have to prove. It costs one check of a signature for all the messages that were sent in one request.
+     */
+    public boolean isSigned() {
+        return slice != null && slice.authorship().provesPublisher(slice.header(), epoch, roster, RosterProof.CHECKED);
     }
 
     public int sourceMember() {

@@ -259,11 +259,13 @@ public record Receipt(
 
     /** The certificate covers the signature, so whoever holds a receipt cannot make it look unsigned. */
     private boolean isSignedIn(Roster roster) {
-        Authorship authorship = proof.authorship();
-        return RosterProof.CHECKED.verifies(
-                publisher().app().keys().signing(),
-                authorship.signedMessage(roster.exchange(), proof.header()),
-                authorship.signature());
+        return proof.authorship().isSigned(roster.exchange(), proof.header(), RosterProof.CHECKED);
+    }
+
+    /** What {@link Message#isSigned} says of its message. This checks nothing else of the receipt. */
+    public boolean isSigned(Roster latest) {
+        return proof.authorship()
+                .provesPublisher(proof.header(), proof.batch().header().epoch(), latest, RosterProof.CHECKED);
     }
 
     /** Reads and verifies a receipt file. Every kind of damage is an exception that says what is wrong. */

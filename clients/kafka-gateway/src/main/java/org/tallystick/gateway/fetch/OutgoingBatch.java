@@ -99,7 +99,7 @@ final class OutgoingBatch {
         return header(name, "true");
     }
 
-    private static RecordHeader header(String name, String value) {
+    static RecordHeader header(String name, String value) {
         return new RecordHeader(name, value.getBytes(StandardCharsets.UTF_8));
     }
 

@@ -16,6 +16,7 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.governance.Right;
 
 /** Every topic has a twin that exists only in the gateway. Its value at each offset is that message's receipt. */
@@ -59,14 +60,18 @@ public final class ReceiptTopics {
         return batch.build();
     }
 
-    /** Those of the message that it proves. */
+    /** Those of the message that it proves, after one that says whether its publisher has signed it. */
     private static List<RecordHeader> headersOf(Receipt receipt, GatewayApp app, boolean isPossiblyStale) {
-        return OutgoingBatch.verifiedHeaders(
+        List<RecordHeader> headers = OutgoingBatch.verifiedHeaders(
                 receipt.publisherMember(app.client().roster()),
                 receipt.publisher().app().name(),
                 receipt.timeMillis(),
                 receipt.chainHash(),
                 isPossiblyStale);
+        headers.addFirst(OutgoingBatch.header(
+                VerifiedHeaders.SIGNED,
+                String.valueOf(receipt.isSigned(app.client().roster()))));
+        return headers;
     }
 
     private static CompletableFuture<LogSpan> spanFor(GatewayApp app, TopicPartition partition, long offset) {

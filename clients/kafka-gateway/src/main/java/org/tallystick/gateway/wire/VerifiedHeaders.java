@@ -17,6 +17,9 @@ public final class VerifiedHeaders {
     /** The hash of the batch's header, in hexadecimal. */
     public static final String CHAIN_HASH = PREFIX + "chain-hash";
 
+    /** Only on a receipt: {@code true} if its publisher's signature is right, and else {@code false}. */
+    public static final String SIGNED = PREFIX + "signed";
+
     /** Marks a message whose publisher did not follow the record format. Its value is then the bytes that the log holds. */
     public static final String UNDECODABLE = PREFIX + "undecodable";
 

@@ -114,10 +114,7 @@ public final class ChainAudit {
         if (!authorship.credential(header).wasValidIn(batch.epoch(), roster, requests)) {
             return new Authored(batch, false, slice.count());
         }
-        boolean isSigned = requests.verifies(
-                slice.publisher().app().keys().signing(),
-                authorship.signedMessage(roster.exchange(), header),
-                authorship.signature());
+        boolean isSigned = authorship.isSigned(roster.exchange(), header, requests);
         return new Authored(batch, true, isSigned ? 0 : slice.count());
     }
 

@@ -10,9 +10,11 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * Shows who wrote a slice: the publisher's one signature over all the slices of a request, the path from this slice's header to
@@ -64,6 +66,18 @@ public record Authorship(MerklePath path, Signature signature, Signature issuerS
     /** It does not check the credential. */
     public boolean isSignedByPublisher(Digest exchange, SliceHeader header) {
         return header.publisher().app().keys().signing().verifies(signedMessage(exchange, header), signature);
+    }
+
+    /** Whether an outsider must believe that the publisher wrote this header: both its credential and its signature are right. */
+    public boolean provesPublisher(SliceHeader header, int epoch, Roster roster, SignatureCache signatures) {
+        return credential(header).wasValidIn(epoch, roster, signatures)
+                && isSigned(roster.exchange(), header, signatures);
+    }
+
+    /** As {@link #isSignedByPublisher}, but a request that the cache holds is not checked again. */
+    public boolean isSigned(Digest exchange, SliceHeader header, SignatureCache signatures) {
+        return signatures.verifies(
+                header.publisher().app().keys().signing(), signedMessage(exchange, header), signature);
     }
 
     /** Not checked. */

@@ -156,7 +156,7 @@ class KafkaClientsTest {
                         .finish()
                         .succeeded()
                         .out())
-                .isEqualTo(expected.getLast().substring("own=1,".length()));
+                .isEqualTo("tallystick.signed=true," + expected.getLast().substring("own=1,".length()));
     }
 
     @Test

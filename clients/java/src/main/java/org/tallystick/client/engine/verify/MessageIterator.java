@@ -68,25 +68,10 @@ public final class MessageIterator {
                 recordIndex = 0;
             }
             if (offset++ >= fromOffset) {
-                return message(
-                        new Position(name, offset, head, viewAtHeight.applyAsLong(batch.height())),
-                        batch.epoch(),
-                        slice,
-                        index);
+                var after = new Position(name, offset, head, viewAtHeight.applyAsLong(batch.height()));
+                return new Message(after, slice, index, roster, batch.epoch(), records.get(index), source);
             }
         }
         return null;
-    }
-
-    private Message message(Position after, int epoch, Slice slice, int index) {
-        return new Message(
-                after,
-                slice.publisher(),
-                roster,
-                epoch,
-                slice.session(),
-                slice.firstSequence() + index,
-                records.get(index),
-                source);
     }
 }
