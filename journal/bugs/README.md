@@ -316,6 +316,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-kc-8](bug-kc-8.md) | KC-8: one liar could have a new client send plain text under an encrypted topic's name |
 | [bug-ops-703](bug-ops-703.md) | OPS-703: without a quorum, the lists exited 0 over old decisions |
 | [bug-ops-704](bug-ops-704.md) | OPS-704: a conduct was called ok when nobody had answered |
+| [the-second-verifier-rejected-true-files](the-second-verifier-rejected-true-files.md) | The second verifier called most true exports and anchored receipts invalid |
+| [five-wrong-answers-of-the-console](five-wrong-answers-of-the-console.md) | The console hid a halt, blamed its own node, forgot its topics and called a missing partition closed |
 | [bug-kc-10](bug-kc-10.md) | KC-10: subscribers get a message that has no valid receipt (open) |
 | [bug-kc-21](bug-kc-21.md) | KC-21: a restarted app waited while its older process never paused |
 | [bug-client-602](bug-client-602.md) | CLIENT-602: a reader of a deaf member could wait just over a second |

@@ -61,6 +61,8 @@ export interface Overview {
   nowMillis: number;
   problem: string | null;
   halt: string | null;
+  isCutOff: boolean;
+  noneToSpare: string | null;
   governanceHeight: number;
   cases: number;
   members: Peer[];
@@ -146,10 +148,14 @@ export interface Case {
 
 const PATIENCE_MILLIS = 5000;
 
+/** The node has said that what was asked for is closed to the console, or is not there. */
+class Refusal extends Error {}
+
 export async function ask(path: string): Promise<Response> {
   const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MILLIS) }).catch(() => {
     throw new Error("The node does not answer.");
   });
+  if (response.status === 403 || response.status === 404) throw new Refusal(await response.text());
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
@@ -166,16 +172,19 @@ export function repeat(gapMillis: number, task: () => Promise<void>): () => void
   return () => (isStopped = true);
 }
 
-/** Keeps asking for one path, and at once if `version` changes. An answer that fails hides the one before. */
+/** Keeps asking for one path, and at once if `version` changes. Only a refusal hides the answer before. */
 export function usePolled<T>(path: string, gapMillis: number, version?: unknown): { value?: T; error?: string } {
   const [state, setState] = useState<{ path?: string; value?: T; error?: string }>({});
   useEffect(() => {
     let isWanted = true;
     const stop = repeat(gapMillis, async () => {
-      const answer = await ask(path)
-        .then(async (response) => ({ value: (await response.json()) as T }))
-        .catch((error: Error) => ({ error: error.message }));
-      if (isWanted) setState({ path, ...answer });
+      try {
+        const value = (await (await ask(path)).json()) as T;
+        if (isWanted) setState({ path, value });
+      } catch (error) {
+        const kept = (last: typeof state) => (last.path !== path || error instanceof Refusal ? undefined : last.value);
+        if (isWanted) setState((last) => ({ path, value: kept(last), error: (error as Error).message }));
+      }
     });
     return () => {
       isWanted = false;

@@ -40,7 +40,7 @@ export function EvidenceView({ cases, roster }: { cases: number; roster?: Roster
   return (
     <div class="narrow">
       {error && <p class="notice warn">{error}</p>}
-      {value?.length === 0 && <p class="notice good">This node holds no evidence against any member.</p>}
+      {!error && value?.length === 0 && <p class="notice good">This node holds no evidence against any member.</p>}
       <p class="faint">
         A member that signs two conflicting things leaves a small file that proves it to anybody who has the roster. An
         honest member never does. To check one offline: <code>tally verify FILE --roster roster.json</code>

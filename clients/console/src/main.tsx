@@ -8,6 +8,7 @@ import { ChainView } from "./chain.js";
 import { EvidenceView } from "./evidence.js";
 import { type Live, useLive } from "./live.js";
 import { Logo } from "./logo.js";
+import { HealthNotice } from "./notice.js";
 import { OverviewPage } from "./overview.js";
 import { OwnNodes } from "./own-nodes.js";
 import { visible } from "./payload.js";
@@ -80,16 +81,17 @@ function Console({ live, error }: { live: Live; error?: string }) {
       </header>
       <main class={error && page !== "verify" ? "stale" : ""}>
         {error && <p class="notice bad">{error} What you see is the last that it said.</p>}
-        {!error && live.halt && <p class="notice bad">This group is halted. {live.halt}</p>}
-        {!error && !live.halt && live.problem && <p class="notice warn">This node is not ready. {live.problem}</p>}
+        {!error && <HealthNotice live={live} />}
         {!error && governance.error && <p class="notice warn">Cannot read the governance log. {governance.error}</p>}
         {page === "overview" && <OverviewPage live={live} topics={topics} />}
         {page === "nodes" && <OwnNodes live={live} />}
         {page === "stages" && <Stages live={live} topics={topics} />}
-        {page === "topics" && !subject && <Topics topics={topics} />}
-        {page === "topics" && subject && <TopicView live={live} topics={topics} name={subject} />}
+        {page === "topics" && governance.value && !subject && <Topics topics={topics} />}
+        {page === "topics" && governance.value && subject && <TopicView live={live} topics={topics} name={subject} />}
         {page === "partition" && <ChainView live={live} topics={topics} partition={Number(subject)} upTo={upTo} />}
-        {page === "governance" && <Proposals live={live} proposals={proposals} total={proposalCount} />}
+        {page === "governance" && governance.value && (
+          <Proposals live={live} proposals={proposals} total={proposalCount} />
+        )}
         {page === "evidence" && <EvidenceView cases={live.cases} roster={roster?.roster} />}
         {page === "verify" && (
           <Verify drops={drops} add={add} usual={roster}>

@@ -14,6 +14,7 @@ function healthOf(peer: Peer, isSelf: boolean, live: Live): [string, Tone] {
   if (peer.offences > 0) return [count(peer.offences, "bad message"), "warn"];
   if (!peer.isVoting) return ["does not vote", "warn"];
   if (live.halt) return ["heard, but halted", "warn"];
+  if (live.isCutOff) return ["heard, without a quorum", "warn"];
   if (isSelf && live.problem) return ["not ready", "warn"];
   return peer.isShunned ? ["may not lead", "warn"] : ["healthy", "good"];
 }
@@ -37,13 +38,15 @@ function Figures({ live }: { live: Live }) {
   const timed = latest.findLast((second) => second.batchP99Millis !== null);
   const changes = Math.round(sum(live.seconds.slice(-10), (second) => second.leaderChanges));
   const leaderless = leadership.leaderless.length;
+  const isStopped = live.halt || live.isCutOff;
+  const noneWaiting = live.isCutOff ? "no leader can act without a quorum" : "none waiting for a leader";
   return (
     <div class="figures">
       <Figure
         name="Members voting"
         value={`${voters} of ${members.length}`}
         note={spare < 0 ? `publishing needs ${quorum}` : `a quorum is ${quorum}, so ${spare || "none"} to spare`}
-        tone={spare < 0 || live.halt ? "bad" : voters < members.length ? "warn" : "good"}
+        tone={spare < 0 || isStopped ? "bad" : voters < members.length ? "warn" : "good"}
       />
       <Figure
         name="Messages a second"
@@ -54,14 +57,14 @@ function Figures({ live }: { live: Live }) {
         name="Time to certify, p99"
         value={timed ? duration(timed.batchP99Millis!) : "–"}
         note={
-          timed ? `median ${duration(timed.batchMedianMillis!)}` : live.halt ? "nothing is certified" : "no traffic"
+          timed ? `median ${duration(timed.batchMedianMillis!)}` : isStopped ? "nothing is certified" : "no traffic"
         }
       />
       <Figure
         name="Leader changes in 10 s"
         value={whole(changes)}
-        note={leaderless ? `${whole(leaderless)} waiting for a leader` : "none waiting for a leader"}
-        tone={leaderless ? "bad" : changes ? "warn" : ""}
+        note={leaderless ? `${whole(leaderless)} waiting for a leader` : noneWaiting}
+        tone={leaderless || live.isCutOff ? "bad" : changes ? "warn" : ""}
       />
       <Figure
         name="Clients of this node"

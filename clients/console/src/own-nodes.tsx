@@ -19,6 +19,7 @@ export function OwnNodes({ live }: { live: Live }) {
   const unwell = byState.flat().filter((node) => node.state !== "READY" && node.state !== "NOT_LISTED");
   return (
     <section class="card own-nodes">
+      {error && <p class="notice warn">{error} What you see is the last that it said.</p>}
       <h2>
         {live.members[live.self]!.name} has {count(nodes.length, "node")}:{" "}
         {byState.map((some) => `${some.length} ${wordsFor(some[0]!.state)}`).join(", ")}

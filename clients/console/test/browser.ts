@@ -1,11 +1,13 @@
 // Starts Chromium, and watches every page for what the console must never do.
 
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { existsSync, readdirSync } from "node:fs";
 import { delimiter, join, resolve } from "node:path";
 import { type Browser, chromium, type Page } from "playwright-core";
 
 export const ROOT = resolve(import.meta.dirname, "../../..");
+export const VERIFIER = join(ROOT, "broker/node/src/main/resources/org/tallystick/node/console/verifier.html");
 
 /** It ends a stalled test on a slow machine, and measures no speed. */
 const PATIENCE_MILLIS = 120_000;
@@ -40,6 +42,12 @@ export async function open(browser: Browser, address: string): Promise<Page> {
   page.on("request", (request) => request.url().startsWith(address) || misdeeds.push(`it asked for ${request.url()}`));
   await page.goto(address);
   return page;
+}
+
+/** Asks the test that runs this script to do something to the exchange. */
+export async function please(deed: string): Promise<void> {
+  console.log(deed);
+  await once(process.stdin, "data");
 }
 
 export async function until(what: string, condition: () => Promise<boolean>): Promise<void> {

@@ -3,10 +3,9 @@
 
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { drop, launch, open, ROOT, sees } from "./browser.js";
+import { drop, launch, open, ROOT, sees, VERIFIER } from "./browser.js";
 
 const vector = (name: string) => readFileSync(join(ROOT, "docs/vectors", name));
-const VERIFIER = join(ROOT, "broker/node/src/main/resources/org/tallystick/node/console/verifier.html");
 
 const browser = await launch();
 try {

@@ -1,7 +1,6 @@
 // An operator's visit to the console. ConsoleTest runs it, and provides the exchange that Harbour.java describes.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { pathToFileURL } from "node:url";
@@ -9,7 +8,7 @@ import { isDeepStrictEqual } from "node:util";
 import type { Page } from "playwright-core";
 import type { Governance, StageSecond } from "../src/api.js";
 import { colourOf, duration } from "../src/format.js";
-import { coloursOf, drop, launch, misdeeds, open, ROOT, sees, until } from "./browser.js";
+import { coloursOf, drop, launch, misdeeds, open, please, ROOT, sees, until } from "./browser.js";
 
 type Setting = "CONSOLE" | "INSURERS_CONSOLE" | "FINGERPRINT" | "SECRET" | "FOLDER" | "SCREENSHOTS";
 const { CONSOLE, INSURERS_CONSOLE, FINGERPRINT, SECRET, FOLDER, SCREENSHOTS } = process.env as Record<Setting, string>;
@@ -19,11 +18,6 @@ const HOSTILE_AS_SHOWN =
 const MEMBER_COLOURS = [0, 1, 2, 3, 4, 5, 6].map(colourOf);
 const receipt = readFileSync(join(FOLDER, "hostile.receipt"));
 const vector = (name: string) => readFileSync(join(ROOT, "docs/vectors", name));
-
-async function please(deed: string): Promise<void> {
-  console.log(deed);
-  await once(process.stdin, "data");
-}
 
 const photograph = (page: Page, name: string) => page.screenshot({ path: join(SCREENSHOTS, name + ".png") });
 const goTo = (page: Page, tab: string) => page.locator("nav a", { hasText: tab }).click();

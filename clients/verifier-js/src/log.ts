@@ -8,6 +8,8 @@ export const MOST_RECORD_BYTES = 1_114_112;
 const MOST_RECORDS = 4096;
 const MOST_SLICES = 4096;
 const MOST_RECOVERIES = 1000;
+const IS_WATCHED = 2 ** 30;
+const MOST_WATCHED_MILLIS = 1n << 60n;
 const MOST_ENDED_ROWS = 31;
 const MOST_ENDINGS = 4;
 const MOST_LISTED_CREDENTIALS = 16;
@@ -139,7 +141,7 @@ export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes): boolean {
   return verifyEd25519(slice.signingKey, request, signature);
 }
 
-const LATEST_LEVEL = 3;
+const LATEST_LEVEL = 4;
 
 function readLevelAndEpoch(reader: Reader): { level: number; epoch: number } {
   const both = reader.u32();
@@ -257,12 +259,20 @@ export function readCheckpoint(reader: Reader): Checkpoint {
   readRetention(reader);
   const placements = reader.u32();
   const placementsRoot = reader.hash();
-  must(reader.u32() <= MOST_RECOVERIES, "a checkpoint's recovery is out of range");
+  const recovery = reader.u32();
+  must(recovery % IS_WATCHED <= MOST_RECOVERIES, "a checkpoint's recovery is out of range");
   reader.u64(); // rows are removed up to this expiry
   reader.u64(); // the time that was noted last
   const removed = reader.bytes();
   must(removed.length <= 32_768 && removed.at(-1) !== 0, "a checkpoint's set of rows is too long, or ends in a zero");
   reader.list(0, MOST_ENDED_ROWS, readEndedRows);
+  if (recovery >= IS_WATCHED) {
+    const watched = BigInt.asIntN(64, reader.u64(64n));
+    must(
+      -MOST_WATCHED_MILLIS <= watched && watched <= MOST_WATCHED_MILLIS,
+      "a checkpoint's watched time is out of range",
+    );
+  }
   return { ...here, placements, placementsRoot, hash: H(Domain.checkpoint, reader.since(start)) };
 }
 

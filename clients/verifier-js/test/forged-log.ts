@@ -8,6 +8,9 @@ import { AGREEMENT_KEY, type ForgedExchange, type Leaf, list, sized, u64, upTo }
 
 export const NOW_MILLIS = 1_800_000_000_000n;
 
+/** As headers state them. Level 1 is written as 0. */
+const LEVELS = [0, 2, 3, 4];
+
 export class ForgedLog {
   /** The last batch. */
   head: Leaf;
@@ -41,7 +44,12 @@ export class ForgedLog {
     this.timeMillis = flaws.u64("time", this.timeMillis + BigInt(dice.below(2)));
     const header = concat(
       u16(flaws.small("header's group", this.group, 65535)),
-      u32(flaws.u32("header's epoch", this.epoch)),
+      u32(
+        flaws.u32(
+          "header's epoch",
+          flaws.either("header's level", dice.pick(LEVELS), 1, 5, 127) * 2 ** 24 + this.epoch,
+        ),
+      ),
       u32(partition),
       u64(height),
       u64(firstOffset),
@@ -139,6 +147,12 @@ export class ForgedLog {
       u32(1),
       concat(u8(0), u32(1), new Uint8Array(40), noIds, barred()), // one member's ended rows, with one ending
     );
+    // From level 3, a flag beside the recovery says that the watched time follows.
+    const isWatched = dice.oneIn(2);
+    const flags = flaws.either("recovery's flags", isWatched ? 2 ** 30 : 0, 0, 2 ** 29, 2 ** 30, 2 ** 31, 3 * 2 ** 30);
+    const usualMillis = dice.pick([0n, 60_000n, -2000n]);
+    const most = 2n ** 60n;
+    const watchedMillis = flaws.either("watched time", usualMillis, most, most + 1n, -most, -most - 1n, -(2n ** 63n));
     const checkpoint = concat(
       snapshot("here"),
       snapshot("trim point"),
@@ -153,8 +167,9 @@ export class ForgedLog {
       ),
       u32(flaws.u32("placements", placements)),
       placementsRoot,
-      u32(flaws.either("recovery", 0, 1, 1000, 1001)),
+      u32(flags + flaws.either("recovery", 0, 1, 1000, 1001)),
       removal,
+      isWatched ? u64(BigInt.asUintN(64, watchedMillis)) : new Uint8Array(),
     );
     return { header: this.header(0, 0, H(Domain.checkpoint, checkpoint)), checkpoint };
   }

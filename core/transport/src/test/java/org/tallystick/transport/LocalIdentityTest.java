@@ -103,7 +103,7 @@ class LocalIdentityTest {
         End caller = connectClaiming(new LevelRange(7, 8));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format levels 2 to 3, and the newer format levels 7 to 8");
+                .hasMessageContaining("older speaks format levels 2 to 4, and the newer format levels 7 to 8");
     }
 
     @Test
@@ -111,25 +111,25 @@ class LocalIdentityTest {
         End caller = connectClaiming(out -> out.u16(1).put(roster.exchange()));
         assertRefused(caller, Reason.WRONG_VERSION);
         assertThat(caller.cause())
-                .hasMessageContaining("older speaks format level 1, and the newer format levels 2 to 3");
+                .hasMessageContaining("older speaks format level 1, and the newer format levels 2 to 4");
     }
 
     @Test
     void aLaterReleaseSpeaksThisOnesLevelAndIsExcusedOnlyForLaterVersions() throws Exception {
-        connectClaiming(claimOf(new LevelRange(2, 4)));
+        connectClaiming(claimOf(new LevelRange(2, 5)));
         Connection withLater = next(server.accepted).connection();
         connectClaiming(claimOf(LevelRange.OWN));
         Connection withSame = next(server.accepted).connection();
 
-        assertThat(withLater.level()).isEqualTo(3);
-        assertThat(withLater.excuses(new UnknownVersionException("level 4"))).isTrue();
+        assertThat(withLater.level()).isEqualTo(4);
+        assertThat(withLater.excuses(new UnknownVersionException("level 5"))).isTrue();
         assertThat(withLater.excuses(new MalformedException("junk"))).isFalse();
-        assertThat(withSame.excuses(new UnknownVersionException("level 4"))).isFalse();
+        assertThat(withSame.excuses(new UnknownVersionException("level 5"))).isFalse();
     }
 
     @Test
     void theRangeOfLevelsCannotBeLoweredOnTheWay() throws Exception {
-        IdentityClaim signed = claimOf(new LevelRange(2, 4));
+        IdentityClaim signed = claimOf(new LevelRange(2, 5));
         var lowered = new IdentityClaim(
                 LevelRange.OWN, signed.exchange(), signed.peer(), signed.keyEpoch(), signed.signature());
         assertRefused(connectClaiming(lowered), Reason.UNKNOWN_KEY);

@@ -9,14 +9,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.tallystick.ledger.log.FormatLevel;
 
 /**
- * A second build, which also knows a made-up format level 4. It is this one's sources with a few edits, compiled and put first on the
+ * A second build, which also knows a made-up next format level. It is this one's sources with a few edits, compiled and put first on the
  * class path. It differs in a signed format, on the wire and on disk, and so shows where a real release must switch by level.
  */
 public final class NextReleaseBuild {
     /** What a node logs when a peer has used the new wire format. */
-    public static final String GREETED = "Greeted at level 4 by member ";
+    public static final int LEVEL = FormatLevel.LATEST + 1;
+
+    public static final String GREETED = "Greeted at the next level by member ";
 
     /** Replaces the one place where that class has {@code text}. */
     private record Edit(String className, String text, String result) {
@@ -26,34 +29,34 @@ public final class NextReleaseBuild {
     }
 
     private static final List<Edit> EDITS = List.of(
-            new Edit("FormatLevel", "int LATEST = THIRD;", "int LATEST = 4;"),
+            new Edit("FormatLevel", "int LATEST = FOURTH;", "int LATEST = " + LEVEL + ";"),
             new Edit("VersionGauges", "VersionGauges.class.getPackage().getImplementationVersion()", "\"next\""),
 
             // Signed: by the batch's own level, its chain hash covers a further byte.
             Edit.after("BatchHeader", "public Digest hash() {", """
-                    if (level >= 4) {
+                    if (level == FormatLevel.LATEST) {
                         return Sha256.hash(Sha256.Domain.BATCH_HEADER, out -> out.put(this).u8(4));
                     }"""),
 
             // On the wire: by the connection's level, a peer first sends a frame that this release would reject.
             Edit.after("OutboundLink", "public void onOpen(Connection opened) {", """
-                    if (opened.level() >= 4) {
+                    if (opened.level() == org.tallystick.ledger.log.FormatLevel.LATEST) {
                         opened.send(org.tallystick.transport.WireFrame.of(out -> out.u8(200)));
                     }"""),
             Edit.after("InboundPeers", "int frameBytes = payload.remaining();", """
-                    if (from.level() >= 4 && frameBytes == 1 && payload.get(payload.position()) == (byte) 200) {
+                    if (from.level() == org.tallystick.ledger.log.FormatLevel.LATEST && frameBytes == 1 && payload.get(payload.position()) == (byte) 200) {
                         LOG.info("%s{}.", member);
                         return;
                     }""".formatted(GREETED)),
 
-            // On disk: a batch of level 4 has a further byte.
+            // On disk: a batch of the next level has a further byte.
             Edit.after("PackedBatch", "VarLongs.write(out, header.levelAndEpoch());", """
-                    if (header.level() >= 4) {
+                    if (header.level() == org.tallystick.ledger.log.FormatLevel.LATEST) {
                         out.u8(4);
                     }"""),
             Edit.after("PackedBatch", "int levelAndEpoch = VarLongs.readUpTo(in, Integer.MAX_VALUE);", """
-                    MalformedException.require(BatchHeader.levelIn(levelAndEpoch) < 4 || in.u8() == 4, "a byte is missing");"""),
-            new Edit("FolderStamp", "int VERSION = 13;", "int VERSION = 14;"));
+                    MalformedException.require(BatchHeader.levelIn(levelAndEpoch) < org.tallystick.ledger.log.FormatLevel.LATEST || in.u8() == 4, "a byte is missing");"""),
+            new Edit("FolderStamp", "int VERSION = 14;", "int VERSION = 15;"));
 
     private NextReleaseBuild() {}
 

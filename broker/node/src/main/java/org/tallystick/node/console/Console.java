@@ -124,6 +124,9 @@ public final class Console {
         if (sources.health.status().standing() == Standing.CATCHING_UP) {
             return Response.text(503, "This node is catching up, and may not know the latest access rules yet.");
         }
+        if (!governanceView.exists(partition.get())) {
+            return Response.text(404, "This partition does not exist. Its topic is deleted, or was never created.");
+        }
         if (!governanceView.mayRead(partition.get())) {
             return Response.text(
                     403,

@@ -93,6 +93,14 @@ final class GovernanceView {
     }
 
     /** By the latest rules that the store holds. */
+    synchronized boolean exists(int partition) {
+        catchUp();
+        return partition == Catalog.GOVERNANCE_PARTITION
+                || catalog.topicOf(partition)
+                        .filter(topic -> !topic.isDeleted())
+                        .isPresent();
+    }
+
     synchronized boolean mayRead(int partition) {
         catchUp();
         return partition == Catalog.GOVERNANCE_PARTITION

@@ -8,9 +8,15 @@ import org.tallystick.consensus.Leadership;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.monitor.HealthSampler;
 
-/** What the console asks for twice a second: this node's word about itself, its peers and its partitions' leaders. */
+/**
+ * What the console asks for twice a second: this node's word about itself, its peers and its partitions' leaders.
+ *
+ * @param problem what is wrong with this node itself
+ * @param isCutOff it hears no quorum, so it cannot tell a halted group from a fault of its own links
+ */
 record Overview(
         String exchange,
         String fingerprint,
@@ -22,6 +28,8 @@ record Overview(
         long nowMillis,
         @Nullable String problem,
         @Nullable String halt,
+        boolean isCutOff,
+        @Nullable String noneToSpare,
         long governanceHeight,
         int cases,
         List<Peer> members,
@@ -68,8 +76,10 @@ record Overview(
                 seat.member(),
                 seat.quorum(),
                 System.currentTimeMillis(),
-                healthSampler.whyNotReady().orElse(null),
+                healthSampler.whyNotTakingPart().orElse(null),
                 healthSampler.whyHalted().orElse(null),
+                status.standing() == Standing.CUT_OFF,
+                healthSampler.whyNoneToSpare(status).orElse(null),
                 status.governanceHeight(),
                 cases,
                 members,

@@ -186,6 +186,15 @@ public final class HealthSampler {
     }
 
     Optional<String> whyNotReady(ReplicaStatus status) {
+        return whyNotTakingPart(status).or(() -> whyNoneToSpare(status));
+    }
+
+    /** Empty if the node does its full part in a group that certifies, whether or not that has a member to spare. */
+    public Optional<String> whyNotTakingPart() {
+        return whyUnhealthy().or(() -> whyNotTakingPart(status()));
+    }
+
+    private Optional<String> whyNotTakingPart(ReplicaStatus status) {
         if (isLeaving.getAsBoolean()) {
             return Optional.of("It is stopping.");
         }
@@ -225,6 +234,11 @@ public final class HealthSampler {
         if (!status.voting().get(self)) {
             return Optional.of("It cannot vote with the others. Its clock may be wrong.");
         }
+        return Optional.empty();
+    }
+
+    /** Why no other member's node may be stopped now, though this one may be well. */
+    public Optional<String> whyNoneToSpare(ReplicaStatus status) {
         int slowVoters = status.slowVoters();
         if (status.voters() - slowVoters <= quorum) {
             return Optional.of("Its group has no member to spare: " + status.voters() + " of " + members + " can vote."

@@ -230,7 +230,8 @@ final class ProofFactory {
         var history = new Accumulator();
         log.forEach(batch -> history.append(batch.hash()));
         var here = new Snapshot(head, 0, history.root(), 0, Accumulator.EMPTY_ROOT);
-        var checkpoint = new Checkpoint(here, Snapshot.empty(genesis(head.partition())), Retention.DEFAULT);
+        var checkpoint =
+                new Checkpoint(here, Snapshot.empty(genesis(head.partition())), Retention.DEFAULT).watchedFor(-2_000);
         return Batch.checkpointAfter(head, group, roster.epoch(), TIME_MILLIS, governance.height(), checkpoint);
     }
 

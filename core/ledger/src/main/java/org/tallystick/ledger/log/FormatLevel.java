@@ -14,8 +14,11 @@ public final class FormatLevel {
     /** It mends some rules of the second. The members vote it in. */
     public static final int THIRD = 3;
 
+    /** The members vote it in. docs/reference/formats.md lists what it changes. */
+    public static final int FOURTH = 4;
+
     /** The highest that this release knows, at which a new exchange begins. */
-    public static final int LATEST = THIRD;
+    public static final int LATEST = FOURTH;
 
     /** The highest that a header has room for. */
     public static final int MAX = 127;

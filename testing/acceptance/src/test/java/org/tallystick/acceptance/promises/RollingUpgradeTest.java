@@ -27,7 +27,7 @@ class RollingUpgradeTest {
     private static final LaunchOptions THIS_RELEASE =
             LaunchOptions.standard().withJvmOptions(RecordedExchange.NODE_OPTIONS);
     private static final Pattern READY_NODE = Pattern.compile(
-            " (\\d+) +[\\d.]+[A-Za-z]*B .* next +3 \\(ready for 4(?:, but (\\d+) clients? [a-z ]+)?\\)");
+            " (\\d+) +[\\d.]+[A-Za-z]*B .* next +4 \\(ready for 5(?:, but (\\d+) clients? [a-z ]+)?\\)");
     private static final String TOPIC = "across-the-vote";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -50,7 +50,7 @@ class RollingUpgradeTest {
             everyNodeIsReadyAndCountsItsOldClients();
             List<String> published = voteWhileANewAppPublishes();
 
-            assertThat(newTally("status").succeeded().out()).containsPattern("(?s)( next +4\\s.*){7}");
+            assertThat(newTally("status").succeeded().out()).containsPattern("(?s)( next +5\\s.*){7}");
             thereIsNoWayBackButTheNewReleaseReadsItsFolder(published);
             oldToolsSayThatTheyAreTooOld();
             for (LocalNode node : local.nodes()) {
@@ -62,7 +62,7 @@ class RollingUpgradeTest {
     /** Of a node's clients, only the command itself is new. The old apps may have left a node while it restarted. */
     private void everyNodeIsReadyAndCountsItsOldClients() {
         String status = newTally("status").succeeded().out();
-        assertThat(status).contains("ready for 4, but");
+        assertThat(status).contains("ready for 5, but");
         assertThat(READY_NODE.matcher(status).results()).as(status).hasSize(7).allSatisfy(node -> {
             int old = node.group(2) == null ? 0 : Integer.parseInt(node.group(2));
             assertThat(old).isEqualTo(Integer.parseInt(node.group(1)) - 1);
@@ -115,16 +115,16 @@ class RollingUpgradeTest {
     }
 
     private void vote() {
-        newTally("propose level 4" + asMember(0)).succeeded();
+        newTally("propose level 5" + asMember(0)).succeeded();
         for (int member = 1; member < recordedExchange.members; member++) {
-            assertThat(local.status(member, false).orElseThrow().counters()).containsEntry("format.level", 3L);
+            assertThat(local.status(member, false).orElseThrow().counters()).containsEntry("format.level", 4L);
             newTally("proposal approve 1" + asMember(member)).succeeded();
         }
         for (int member = 0; member < recordedExchange.members; member++) {
             local.await(
                     member,
-                    "of level 4",
-                    status -> Long.valueOf(4).equals(status.counters().get("format.level")));
+                    "of level 5",
+                    status -> Long.valueOf(5).equals(status.counters().get("format.level")));
         }
     }
 
@@ -133,7 +133,7 @@ class RollingUpgradeTest {
         LocalNode node = local.node(1);
         node.kill();
         assertThat(THIS_RELEASE.launch(exchange, 1, 0).awaitExit(Wait.LIMIT)).isPositive();
-        assertThat(node.log()).contains("the data is in format 14", "Nothing was changed.");
+        assertThat(node.log()).contains("the data is in format 15", "Nothing was changed.");
 
         node.start(next.node());
         local.awaitCurrent(1);
@@ -147,7 +147,7 @@ class RollingUpgradeTest {
         Map<String, String> profile = Map.of("TALLY_PROFILE", "client.profile");
         TallyProcess.tally(files, profile, "verify receipts --roster roster.json")
                 .finish()
-                .failedSaying("format level 4");
+                .failedSaying("format level 5");
         TallyProcess.tally(files, profile, "publish " + TOPIC + " --timeout 5")
                 .type("late\n")
                 .finish()

@@ -13,11 +13,12 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.web.SecondVerifier;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 
-/** The present code goes on from the kinds of data that commit e5fc271fd was the first to store. */
+/** The present code goes on from the kinds of data that commit e5fc271fd was the first to store, as each release since has left them. */
 @Tag("split")
 class LevelTwoSamplesTest {
     @TempDir
@@ -25,7 +26,7 @@ class LevelTwoSamplesTest {
 
     @Test
     void anEncryptedTopicOpensUnderBothOfItsKeysForItsReadersAlone() throws Exception {
-        try (var sample = new OldSample(2, "apps", folder)) {
+        OldSample.fromLevel(2, "apps", folder, sample -> {
             sample.exchange.startAll();
 
             sample.start("publish customs.sealed --instance 7 --profile customs.profile")
@@ -49,12 +50,12 @@ class LevelTwoSamplesTest {
                     .doesNotContain("release 7");
             SecondVerifier.check(sample.folder, "roster.json", List.of("sealed.receipt", "opened.receipt"))
                     .succeeded();
-        }
+        });
     }
 
     @Test
     void aSharedGroupGoesOnInATopicThatGrewWhileItWasStopped() throws Exception {
-        try (var sample = new OldSample(2, "apps", folder)) {
+        OldSample.fromLevel(2, "apps", folder, sample -> {
             sample.exchange.startAll();
 
             assertThat(sample.tally("subscribe customs.grown --group sharers --share --max 3")
@@ -70,12 +71,12 @@ class LevelTwoSamplesTest {
                             .succeeded()
                             .lines())
                     .containsExactly("order 3-0");
-        }
+        });
     }
 
     @Test
     void aGatewayTakesOverAClaimWithRuns() throws Exception {
-        try (var sample = new OldSample(2, "apps", folder)) {
+        OldSample.fromLevel(2, "apps", folder, sample -> {
             sample.exchange.startAll();
 
             try (var gateway = new Gateway(
@@ -96,12 +97,12 @@ class LevelTwoSamplesTest {
                     .isEqualTo(IntStream.range(0, 25)
                             .mapToObj(number -> "run " + number)
                             .toList());
-        }
+        });
     }
 
     @Test
     void coldHistoryIsAuditedReadAndResumedFrom() throws Exception {
-        try (var sample = new OldSample(2, "cold", folder)) {
+        OldSample.fromLevel(2, "cold", folder, sample -> {
             assertThat(sample.tally("audit customs/data --roster roster.json").exitCode())
                     .as("without the store")
                     .isNotZero();
@@ -123,6 +124,6 @@ class LevelTwoSamplesTest {
                                 .lines())
                         .isEqualTo(releases(0, 3000));
             }
-        }
+        });
     }
 }

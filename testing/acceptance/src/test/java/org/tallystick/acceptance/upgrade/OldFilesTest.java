@@ -19,9 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.acceptance.web.SecondVerifier;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.config.RosterFile;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.Roster;
 
 /** Files that earlier releases wrote, before the present readers. */
@@ -99,8 +101,8 @@ class OldFilesTest {
             files.add("later." + kind);
             Files.writeString(folder.resolve(files.getLast()), "tallystick-" + kind + "-12\nwho knows");
         }
-        files.add("level-4.receipt");
-        Files.write(folder.resolve(files.getLast()), receiptOfLevelFour());
+        files.add("later-level.receipt");
+        Files.write(folder.resolve(files.getLast()), receiptOfALaterLevel());
 
         for (String file : files) {
             assertBothSayUnreadable("roster-harbour-0.json", file);
@@ -117,12 +119,14 @@ class OldFilesTest {
         }
     }
 
-    private static byte[] receiptOfLevelFour() throws IOException {
+    private static byte[] receiptOfALaterLevel() throws IOException {
         byte[] file = Files.readAllBytes(TallyProcess.ROOT.resolve("docs/vectors/receipts/plain.receipt"));
         byte[] header = Receipt.decode(file).proof().batch().header().encode();
         file[
-                new String(file, StandardCharsets.ISO_8859_1).indexOf(new String(header, StandardCharsets.ISO_8859_1))
-                        + 2] = 4;
+                        new String(file, StandardCharsets.ISO_8859_1)
+                                        .indexOf(new String(header, StandardCharsets.ISO_8859_1))
+                                + 2] =
+                FormatLevel.LATEST + 1;
         return file;
     }
 }

@@ -13,6 +13,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.web.SecondVerifier;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
@@ -25,7 +26,6 @@ import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.RollbackMark;
-import org.tallystick.node.local.LocalExchange;
 
 /** The present nodes start on data folders that earlier releases wrote, and go on where those left off. */
 @Tag("split")
@@ -50,8 +50,9 @@ class OldFoldersTest {
             sample.tally("proposal approve 3 --authority south-port/authority.key --roster roster.json")
                     .succeeded();
             assertThat(sample.tally("limit list").succeeded().out()).containsPattern("topics .*77");
-            sample.tally("propose level 4 --authority customs/authority.key --roster roster.json")
-                    .failedSaying("at level 2, and can go only to level 3");
+            sample.tally("propose level 2 --authority customs/authority.key --roster roster.json")
+                    .failedSaying("at level %d, and can go only to level %d"
+                            .formatted(sample.runningLevel(), sample.runningLevel() + 1));
         });
     }
 
@@ -65,6 +66,36 @@ class OldFoldersTest {
                             .lines())
                     .containsExactly("notice 4");
             hasKafkaOffset(sample.folder.resolve("client.profile"), 7);
+        });
+    }
+
+    @Test
+    void andThroughTheVotesUpToTheLatestLevel() throws Exception {
+        OldSample.forEachLevel("clean", folder, sample -> {
+            sample.exchange.startAll();
+            sample.voteForTheLatestLevel();
+
+            sample.start("publish " + RELEASES + " --partition 0 --instance 7")
+                    .type("release 10\n")
+                    .finish()
+                    .succeeded();
+            sample.exchange.node(1).wipe();
+            sample.exchange.node(1).start();
+            sample.exchange.awaitCurrent(1);
+
+            assertThat(sample.tally("subscribe " + RELEASES
+                                    + " --partition 0 --from-beginning --max 11 --only-member north-port")
+                            .succeeded()
+                            .lines())
+                    .isEqualTo(releases(0, 10));
+            assertThat(sample.tally("subscribe customs.notices --from-beginning --group readers --max 1")
+                            .succeeded()
+                            .lines())
+                    .containsExactly("notice 4");
+            hasKafkaOffset(sample.folder.resolve("client.profile"), 7);
+            sample.tally("export " + RELEASES + " --partition 0 --out all-levels.export")
+                    .succeeded();
+            bothVerifiersAccept(sample, "releases.export", "all-levels.export");
         });
     }
 
@@ -210,7 +241,7 @@ class OldFoldersTest {
     /** @param held how many messages the old release left in the first partition */
     private static void goesOn(OldSample sample, int held) throws Exception {
         sample.exchange.startAll();
-        awaitLevelTwo(sample.exchange);
+        sample.awaitLevel(sample.runningLevel());
 
         try (var client = TallyClient.connect(sample.folder.resolve("client.profile"), ClientOptions.DEFAULT)) {
             Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT.withInstance(7));
@@ -221,7 +252,8 @@ class OldFoldersTest {
                                 .withSequence(sequence))
                         .join();
                 assertThat(receipt.offset()).isEqualTo(sequence);
-                assertThat(receipt.proof().batch().header().level()).isEqualTo(sequence < held ? sample.level : 2);
+                assertThat(receipt.proof().batch().header().level())
+                        .isEqualTo(sequence < held ? sample.level : sample.runningLevel());
                 Files.write(
                         sample.folder.resolve(sequence < held ? "resent.receipt" : "new.receipt"), receipt.encode());
             }
@@ -234,14 +266,14 @@ class OldFoldersTest {
 
         sample.exchange.killAll();
         sample.exchange.startAll();
-        awaitLevelTwo(sample.exchange);
+        sample.awaitLevel(sample.runningLevel());
         assertThat(sample.tally("subscribe " + RELEASES + " --partition 0 --from-beginning --max " + (held + 1))
                         .succeeded()
                         .lines())
                 .isEqualTo(releases(0, held));
         assertThat(sample.tally("status").succeeded().out())
                 .containsPattern("RELEASE +LEVEL")
-                .containsPattern("(?m)^customs .* [0-9]\\S+ +2 \\(ready for 3\\) *$")
+                .containsPattern("(?m)^customs .* [0-9]\\S+ +%d \\(ready for 4\\) *$".formatted(sample.runningLevel()))
                 .doesNotContain("MISBEHAVED");
         sample.tally("export " + RELEASES + " --partition 0 --out both-levels.export")
                 .succeeded();
@@ -255,7 +287,7 @@ class OldFoldersTest {
         assertThat(sample.exchange.unexpectedExits()).isEmpty();
     }
 
-    private static void hasKafkaOffset(Path profile, long offset) throws Exception {
+    static void hasKafkaOffset(Path profile, long offset) throws Exception {
         try (var gateway = new Gateway(GatewayOptions.onLoopback(0, ClientProfile.read(profile)));
                 Admin admin = Admin.create(Map.of("bootstrap.servers", String.valueOf(gateway.address())))) {
             assertThat(admin.listConsumerGroupOffsets("kafka-readers")
@@ -276,13 +308,7 @@ class OldFoldersTest {
                         && status.counters().getOrDefault("recovery.enacted", 0L) == 1);
     }
 
-    private static void awaitLevelTwo(LocalExchange exchange) {
-        for (int node = 0; node < exchange.nodes().size(); node++) {
-            exchange.await(node, "at level 2", status -> status.counters().getOrDefault("format.level", 0L) == 2);
-        }
-    }
-
-    private static void bothVerifiersAccept(OldSample sample, String... files) throws Exception {
+    static void bothVerifiersAccept(OldSample sample, String... files) throws Exception {
         sample.tally("verify " + String.join(" ", files) + " --roster roster.json")
                 .succeeded();
         SecondVerifier.check(sample.folder, "roster.json", List.of(files)).succeeded();

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.node.FirstStart;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.FreePorts;
@@ -23,7 +24,7 @@ import org.tallystick.node.local.LocalNode;
 
 /** An exchange that an earlier release left, unpacked and moved to free ports. testing/samples/README.md says what each holds. */
 public final class OldSample implements AutoCloseable {
-    static final List<Integer> RELEASED_LEVELS = List.of(1, 2);
+    static final List<Integer> RELEASED_LEVELS = List.of(1, 2, 3);
 
     private static final Pattern MOVABLE_ADDRESS = Pattern.compile("127\\.0\\.0\\.1:[0-9]+");
 
@@ -55,7 +56,13 @@ public final class OldSample implements AutoCloseable {
     /** Runs the check on each released level's sample of that name. */
     static void forEachLevel(String name, Path parent, ThrowingConsumer<OldSample> check)
             throws IOException, InterruptedException {
-        for (int level : RELEASED_LEVELS) {
+        fromLevel(FormatLevel.FIRST, name, parent, check);
+    }
+
+    /** For a sample that earlier levels lack. */
+    static void fromLevel(int first, String name, Path parent, ThrowingConsumer<OldSample> check)
+            throws IOException, InterruptedException {
+        for (int level : RELEASED_LEVELS.subList(RELEASED_LEVELS.indexOf(first), RELEASED_LEVELS.size())) {
             System.out.println("Opening the sample " + name + " of level " + level + ".");
             try (var sample = new OldSample(level, name, parent)) {
                 check.accept(sample);
@@ -70,6 +77,37 @@ public final class OldSample implements AutoCloseable {
                 .finish()
                 .succeeded();
         return target.resolve(name);
+    }
+
+    /** The level at which its exchange goes on until the members vote. */
+    int runningLevel() {
+        return Math.max(level, FormatLevel.SECOND);
+    }
+
+    void awaitLevel(int wanted) {
+        for (int node = 0; node < exchange.nodes().size(); node++) {
+            exchange.await(
+                    node, "at level " + wanted, status -> status.counters().getOrDefault("format.level", 0L) == wanted);
+        }
+    }
+
+    /** The members of the running exchange vote each later level in, as the guide says. */
+    public void voteForTheLatestLevel() {
+        awaitLevel(runningLevel());
+        for (int next = runningLevel() + 1; next <= FormatLevel.LATEST; next++) {
+            List<String> members = exchange.roster().memberNames();
+            tally("propose level " + next + signedBy(members.getFirst())).succeeded();
+            String number = tally("proposal list").succeeded().lines().getLast().split(" ", 2)[0];
+            members.stream()
+                    .skip(1)
+                    .forEach(member -> tally("proposal approve " + number + signedBy(member))
+                            .succeeded());
+            awaitLevel(next);
+        }
+    }
+
+    private static String signedBy(String member) {
+        return " --authority " + member + "/authority.key --roster roster.json";
     }
 
     /** What the operators do who have copied healthy folders of level 1. */

@@ -28,10 +28,7 @@ class UnknownLevelTest {
     void aNodeStopsWithAnExitCodeThatAsksForNoRestartAndSaysWhy(@TempDir Path folder) throws Exception {
         try (var sample = new OldSample(1, "clean", folder)) {
             sample.exchange.startAll();
-            for (int node = 0; node < sample.exchange.nodes().size(); node++) {
-                sample.exchange.await(
-                        node, "at level 2", status -> status.counters().getOrDefault("format.level", 0L) == 2);
-            }
+            sample.awaitLevel(FormatLevel.SECOND);
             List<LocalNode> nodes = sample.exchange.nodes();
             List<Process> processes =
                     nodes.stream().map(node -> node.process().orElseThrow()).toList();
@@ -50,8 +47,10 @@ class UnknownLevelTest {
                             .submit(MotionVote.sign(exchange, files.authority(2), motion.digest(), 2, true));
                     if (level <= FormatLevel.LATEST) {
                         last.join();
-                        sample.tally("propose level 4 --authority customs/authority.key --roster roster.json")
-                                .failedSaying("knows format levels up to 3");
+                    }
+                    if (level == FormatLevel.LATEST) {
+                        sample.tally("propose level 5 --authority customs/authority.key --roster roster.json")
+                                .failedSaying("knows format levels up to 4");
                     }
                 }
 
@@ -64,7 +63,7 @@ class UnknownLevelTest {
                 if (!isStillAtTheLatestLevel(sample.exchange, nodes.indexOf(node))) {
                     Process ended = processes.get(nodes.indexOf(node)).onExit().get(2, TimeUnit.MINUTES);
                     assertThat(ended.exitValue()).isEqualTo(NodeMain.EXIT_MISCONFIGURED);
-                    assertThat(node.log()).contains("the members voted in format level 4");
+                    assertThat(node.log()).contains("the members voted in format level 5");
                 }
                 assertThat(node.log()).doesNotContain("\tat ");
             }

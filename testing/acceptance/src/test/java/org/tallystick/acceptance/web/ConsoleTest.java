@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,8 +27,7 @@ import org.tallystick.node.local.Founding;
  */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class ConsoleTest {
-    private static final List<String> NODE_OPTIONS =
-            List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
+    static final List<String> NODE_OPTIONS = List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
     private static final int SHIPPING_LINE = 3;
     private static final int SECOND_BANK = 5;
     private static final int INSURER = 6;
@@ -47,7 +42,6 @@ class ConsoleTest {
 
     @Test
     void anOperatorSeesAStormALiarAndNoSecret() throws Exception {
-        NodeJs.npmRun("clients/console", "build-tour");
         ExchangeFolder files = Founding.onLoopback(folder.resolve("exchange"), 7);
         useTheDefaultSetting(files.configFile(INSURER));
         try (var exchange =
@@ -57,7 +51,9 @@ class ConsoleTest {
             consoleFixture.furnish(folder);
             consoleFixture.startTraffic();
 
-            tour(
+            BrowserScript.run(
+                    "tour",
+                    folder,
                     Map.of(
                             "CONSOLE",
                             "http://127.0.0.1:" + console.port() + "/",
@@ -68,6 +64,8 @@ class ConsoleTest {
                             files.roster().exchange().toString(),
                             "SECRET",
                             ConsoleFixture.SECRET,
+                            "SCREENSHOTS",
+                            Path.of("target", "console").toString(),
                             "FOLDER",
                             folder.toString()),
                     Map.of(
@@ -84,30 +82,5 @@ class ConsoleTest {
         var json = (ObjectNode) new ObjectMapper().readTree(config.toFile());
         assertThat(json.remove("console")).isNotNull();
         Files.writeString(config, json.toString());
-    }
-
-    /** The tour prints each request on a line, and waits for a line back. */
-    private void tour(Map<String, String> settings, Map<String, Runnable> deeds) throws Exception {
-        Path report = folder.resolve("report");
-        var builder = new ProcessBuilder(
-                        "node",
-                        NodeJs.ROOT.resolve("clients/console/dist/tour.js").toString())
-                .redirectError(report.toFile());
-        builder.environment().putAll(settings);
-        builder.environment().put("SCREENSHOTS", Path.of("target", "console").toString());
-        Process tour = builder.start();
-        var done = new ArrayList<String>();
-        try (BufferedReader requests = tour.inputReader(StandardCharsets.UTF_8);
-                var answers = tour.outputWriter(StandardCharsets.UTF_8)) {
-            for (String request; (request = requests.readLine()) != null; done.add(request)) {
-                Objects.requireNonNull(deeds.get(request), request).run();
-                answers.append("done\n").flush();
-            }
-            assertThat(tour.waitFor()).as(Files.readString(report)).isZero();
-        } finally {
-            tour.destroy();
-        }
-        System.out.print(Files.readString(report));
-        assertThat(done).containsExactlyInAnyOrderElementsOf(deeds.keySet());
     }
 }

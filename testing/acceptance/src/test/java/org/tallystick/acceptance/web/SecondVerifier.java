@@ -1,4 +1,4 @@
-package org.tallystick.acceptance.upgrade;
+package org.tallystick.acceptance.web;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,14 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.tallystick.acceptance.cli.TallyProcess;
-import org.tallystick.acceptance.web.NodeJs;
 
 /** Runs the command of the TypeScript verifier. */
-final class SecondVerifier {
+public final class SecondVerifier {
     private SecondVerifier() {}
 
     /** It is compiled into the folder first, because tests that run side by side would overwrite a shared copy. */
-    static TallyProcess.Result check(Path folder, String roster, List<String> files)
+    public static TallyProcess.Result check(Path folder, String roster, List<String> files)
             throws IOException, InterruptedException {
         Path built = folder.resolve("verifier");
         if (!Files.exists(built)) {

@@ -1,0 +1,132 @@
+package org.tallystick.acceptance.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.acceptance.upgrade.OldFoldersTest.bothVerifiersAccept;
+import static org.tallystick.acceptance.upgrade.OldFoldersTest.hasKafkaOffset;
+import static org.tallystick.acceptance.upgrade.OldFoldersTest.releases;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.Gateway;
+import org.tallystick.gateway.GatewayOptions;
+
+/** What commit 073fec630 stored is still whole after the vote for the latest level. */
+@Tag("split")
+@Timeout(600)
+class LevelThreeSamplesTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void anchoredReceiptsAndExportsAcrossCheckpointsStayValid() throws Exception {
+        try (var sample = new OldSample(3, "proofs", folder)) {
+            bothVerifiersAccept(sample, "anchored.receipt", "aged.export", "checkpoints.export");
+            sample.exchange.startAll();
+            sample.voteForTheLatestLevel();
+
+            sample.start("publish customs.aged").type("release 10\n").finish().succeeded();
+            sample.tally("export customs.aged --out both-levels.export").succeeded();
+            sample.tally("anchor anchored.receipt").succeeded();
+
+            bothVerifiersAccept(sample, "anchored.receipt", "both-levels.export");
+            assertThat(sample.tally("subscribe customs.aged --from-beginning --max 11")
+                            .succeeded()
+                            .lines())
+                    .isEqualTo(releases(0, 10));
+        }
+    }
+
+    @Test
+    void anEncryptedTopicKeepsItsMessagesAndEachKeyItsPartition() throws Exception {
+        try (var sample = new OldSample(3, "proofs", folder)) {
+            sample.exchange.startAll();
+            sample.voteForTheLatestLevel();
+
+            try (var client = TallyClient.connect(sample.folder.resolve("customs.profile"), ClientOptions.DEFAULT);
+                    var publisher = client.newPublisher(PublisherOptions.DEFAULT)) {
+                for (int key = 0; key < 8; key++) {
+                    publisher
+                            .send(OutgoingMessage.ofText("customs.keyed", "again " + key)
+                                    .withKey(("key " + key).getBytes(StandardCharsets.UTF_8)))
+                            .join();
+                }
+            }
+
+            List<String> read = sample.tally(
+                            "subscribe customs.keyed --from-beginning --max 16 --json --profile north-port.profile")
+                    .succeeded()
+                    .lines();
+            for (int key = 0; key < 8; key++) {
+                String field = "\"key\":\"key " + key + "\"";
+                List<String> both =
+                        read.stream().filter(line -> line.contains(field)).toList();
+                assertThat(both).hasSize(2);
+                assertThat(both.getFirst()).contains("keyed " + key);
+                assertThat(both.stream()
+                                .map(line -> line.replaceAll(".*\"partition\":(\\d+).*", "$1"))
+                                .distinct())
+                        .hasSize(1);
+            }
+        }
+    }
+
+    /** Its consumer had committed 6 of 10 records, and was still in the claim when the gateway was killed. */
+    @Test
+    void aKafkaGroupGoesOnFromItsCommit() throws Exception {
+        try (var sample = new OldSample(3, "proofs", folder)) {
+            sample.exchange.startAll();
+            sample.voteForTheLatestLevel();
+
+            var read = new ArrayList<String>();
+            try (var gateway = new Gateway(
+                            GatewayOptions.onLoopback(0, ClientProfile.read(sample.folder.resolve("client.profile"))));
+                    var consumer = new KafkaConsumer<>(
+                            Map.<String, Object>of(
+                                    "bootstrap.servers",
+                                    String.valueOf(gateway.address()),
+                                    "group.id",
+                                    "kafka-members"),
+                            new StringDeserializer(),
+                            new StringDeserializer())) {
+                consumer.subscribe(List.of("customs.grouped"));
+                while (read.size() < 4) {
+                    consumer.poll(Duration.ofSeconds(1)).forEach(record -> read.add(record.value()));
+                }
+            }
+            assertThat(read).isEqualTo(releases(6, 9));
+        }
+    }
+
+    /** A recovery lost offsets 10 to 14, other messages took them, and a Kafka group then committed 12. */
+    @Test
+    void aLogAndItsKafkaOffsetsFromAfterALossKeepTheirNumbers() throws Exception {
+        try (var sample = new OldSample(3, "loss", folder)) {
+            sample.exchange.startAll();
+            sample.voteForTheLatestLevel();
+
+            var expected = new ArrayList<>(releases(0, 9));
+            IntStream.range(10, 15).forEach(number -> expected.add("later " + number));
+            assertThat(sample.tally("subscribe customs.releases --partition 0 --from-beginning --max 15")
+                            .succeeded()
+                            .lines())
+                    .isEqualTo(expected);
+            hasKafkaOffset(sample.folder.resolve("client.profile"), 12);
+        }
+    }
+}
