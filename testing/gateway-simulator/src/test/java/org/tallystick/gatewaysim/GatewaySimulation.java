@@ -25,6 +25,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.simulator.SimulatedExchange;
+import org.tallystick.simulator.StagedRecoveries;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.SimulatedMembers;
@@ -53,6 +54,7 @@ public final class GatewaySimulation {
     ClientProfile profile;
 
     private final Dice dice;
+    private final StagedRecoveries recoveries;
     private final Map<Address, SimulatedGateway> gateways = new HashMap<>();
     private final List<SimulatedProducer> producers = new ArrayList<>();
     private final List<List<String>> logs =
@@ -66,6 +68,7 @@ public final class GatewaySimulation {
         this.clients = clients;
         this.dice = world.dice();
         this.exchange = new SimulatedExchange(world, dice.oneOf(List.of(4, 4, 4, 7)), Tuning.DEFAULT);
+        this.recoveries = new StagedRecoveries(exchange);
         SimulatedMembers members = exchange.context().founders();
         SimulatedMembers.App app = members.app(0, "desk");
         this.profile = new ClientProfile(members.roster(), app.keys(), app.credential(), 0);
@@ -172,6 +175,16 @@ public final class GatewaySimulation {
     @Nullable
     SimulatedGateway gatewayAt(Address address) {
         return gateways.get(address);
+    }
+
+    StagedRecoveries.Backups backUp() {
+        return recoveries.backUp();
+    }
+
+    /** All that the members have logged since those backups is lost, the gateways' claims and commits too. The gateways run on. */
+    void recoverFrom(StagedRecoveries.Backups backups) {
+        recoveries.recoverFrom(backups);
+        logs.forEach(List::clear);
     }
 
     /** The values that the members have certified. */
