@@ -139,7 +139,7 @@ class CommitsBesideSavesTest extends GatewayStory {
     }
 
     @Test
-    void oneThatHasFencedAReaderGetsNoFinalRefusalIfTheTableFillsMeanwhile() {
+    void aCommitFencesNoReaderIfAnEarlierOneIsTakingTheLastRoom() {
         start();
         save(READERS, 1);
         assertThat(errorOf(commit(neighbor(), 1, ""))).isEqualTo(Errors.NONE);
@@ -152,7 +152,28 @@ class CommitsBesideSavesTest extends GatewayStory {
         mend.run();
 
         assertThat(errorOf(earlier)).isEqualTo(Errors.NONE);
-        assertThat(errorOf(later)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+        assertThat(errorOf(later)).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+        assertThat(in(process, positionsIn(process, client)::load).byPartition())
+                .containsOnlyKeys(READERS);
+    }
+
+    @Test
+    void aLaterCommitCannotTakeTheRoomOfOneThatIsFencingAReader() {
+        start();
+        save(READERS, 1);
+        assertThat(errorOf(commit(neighbor(), 1, ""))).isEqualTo(Errors.NONE);
+
+        Runnable mend = exchange.network().block((_, _, _) -> true);
+        CompletableFuture<ApiMessage> earlier = commitMostOfATable(GROUP);
+        pass(Duration.ofMillis(100));
+        CompletableFuture<ApiMessage> later = commitMostOfATable(neighbor());
+        pass(Duration.ofMillis(100));
+        mend.run();
+
+        assertThat(errorOf(earlier)).isEqualTo(Errors.NONE);
+        assertThat(errorOf(later)).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+        assertThat(in(process, positionsIn(process, client)::load).byPartition())
+                .hasSize(KAFKAS_PARTITIONS + 1);
     }
 
     private static String neighbor() {

@@ -380,10 +380,8 @@ final class OffsetStore {
             Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
             TableWriter.FactSource facts) {
         var fence = new ReaderFence(app.client(), group, tableOf(group));
-        CompletableFuture<Void> stored = tableOf(group)
-                .commit(group, ready.thenCompose(_ -> fence.before(changes)), changes, facts)
-                .exceptionallyCompose(fence::onFailed)
-                .thenCompose(_ -> fence.requireNotCrossed());
+        CompletableFuture<Void> stored =
+                tableOf(group).commit(group, ready, fence, changes, facts).thenCompose(_ -> fence.requireNotCrossed());
         holdReadsUntil(stored, group);
         return forConsumers(stored);
     }

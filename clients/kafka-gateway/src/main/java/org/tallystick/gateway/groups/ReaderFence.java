@@ -1,9 +1,13 @@
 package org.tallystick.gateway.groups;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.tallystick.client.GroupPositions;
@@ -23,7 +27,6 @@ final class ReaderFence {
     private final TableWriter table;
     private final CompletableFuture<StoredTable> committed;
     private final CompletableFuture<GroupTable> saved;
-    private volatile boolean mayShowTheCommit;
 
     ReaderFence(TallyClient client, String group, TableWriter table) {
         this.group = group;
@@ -37,37 +40,39 @@ final class ReaderFence {
         return new GroupPositions(group, committed.resultNow().table(), readers);
     }
 
+    CompletableFuture<?> whenRead() {
+        return saved;
+    }
+
     /**
-     * Fences a reader that has saved since the last commit, and returns its table. Its register exists then, so this takes no further ID.
-     * The commit is in force from that write on, so call it only once the commit has passed its other checks.
+     * Fences a reader that has saved since the last commit. Its register exists then, so this takes no further ID. The commit is in force
+     * from that write on, so call it only once the commit has passed its other checks.
+     *
+     * @param reserve takes the reader's table, and gives the gateway's with the commit in it, which is returned. It throws if there is no room
      */
-    CompletableFuture<GroupTable> before(Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
-        return saved.thenCompose(found -> !with(found).isWithANativeReader()
-                ? saved
-                : reader.takeOverAsync(last -> with(last.table())
-                                .withFreshCommits(table::readLogged)
-                                .thenApply(positions -> fenceFor(changes.apply(positions.bookmarks()), positions)))
-                        .thenApply(StoredTable::table)
-                        .whenComplete((_, _) -> reader.close()));
-    }
-
-    private GroupTable fenceFor(Map<TopicPartition, Optional<Bookmark>> changes, GroupPositions positions) {
-        if (!mayShowTheCommit
-                && positions
-                        .afterCommit(changes, committed.resultNow().timeMillis())
-                        .isEmpty()) {
-            throw table.refuseForRoom(group);
+    CompletableFuture<GroupTable> before(
+            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes, UnaryOperator<GroupTable> reserve) {
+        if (!with(saved.resultNow()).isWithANativeReader()) {
+            return saved.thenApply(reserve);
         }
-        mayShowTheCommit = true;
-        return positions.fenceFor(changes);
-    }
-
-    /** Another group may have taken the last room since the fence was written. The commit then gets no final refusal. */
-    CompletableFuture<Void> onFailed(Throwable error) {
-        return CompletableFuture.failedFuture(
-                mayShowTheCommit && KafkaErrors.causeOf(error) instanceof InvalidCommitOffsetSizeException
-                        ? new CoordinatorNotAvailableException("The group's table has filled up during the commit.")
-                        : error);
+        var reserved = new AtomicReference<GroupTable>();
+        return reader.takeOverAsync(last -> with(last.table())
+                        .withFreshCommits(table::readLogged)
+                        .thenApply(positions -> {
+                            reserved.set(reserve.apply(last.table()));
+                            return positions.fenceFor(changes.apply(positions.bookmarks()));
+                        }))
+                .whenComplete((_, _) -> reader.close())
+                .handle((_, error) -> {
+                    if (error != null) {
+                        // A write that the reader has overtaken may be logged, so a later try gives no final refusal.
+                        throw reserved.get() != null
+                                        && KafkaErrors.causeOf(error) instanceof InvalidCommitOffsetSizeException
+                                ? new CoordinatorNotAvailableException("A native reader of that name keeps saving.")
+                                : new CompletionException(KafkaErrors.causeOf(error));
+                    }
+                    return Objects.requireNonNull(reserved.get());
+                });
     }
 
     /**

@@ -47,20 +47,17 @@ final class TableWriter {
         CommitFacts of(TopicPartition partition, CommitFacts stored, boolean isSameOffset);
     }
 
-    /**
-     * @param ready the write waits for this
-     * @param edit takes the table and the certified time of its last write
-     */
-    private record Change(
-            CompletableFuture<?> ready, BiFunction<GroupTable, Long, GroupTable> edit, CompletableFuture<Void> done) {}
+    /** Takes the table as the changes before it have left it, and the certified time of its last write. It never fails. */
+    private interface Edit {
+        CompletableFuture<GroupTable> of(GroupTable table, long timeMillis);
+    }
+
+    /** @param ready the write waits for this */
+    private record Change(CompletableFuture<?> ready, Edit edit, CompletableFuture<Void> done) {}
 
     /** @param changes by what the group has so far. An empty bookmark clears its partition */
     private record Commit(
-            String group,
-            CompletableFuture<GroupTable> savedNatively,
-            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
-            FactSource facts,
-            CompletableFuture<Void> done) {}
+            String group, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes, FactSource facts) {}
 
     private final String app;
     private final PositionStore store;
@@ -182,15 +179,28 @@ final class TableWriter {
                 });
     }
 
-    /** Completes once it is certified. Commits take effect in the order of the calls. */
+    /**
+     * Completes once it is certified. Commits take effect in the order of the calls. The fence is written in the commit's turn, once it has
+     * its place in the table, so no other change can take the room of a commit that is in force.
+     */
     CompletableFuture<Void> commit(
             String group,
-            CompletableFuture<GroupTable> savedNatively,
+            CompletableFuture<?> ready,
+            ReaderFence fence,
             Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
             FactSource facts) {
-        var commit = new Commit(group, savedNatively, changes, facts, new CompletableFuture<>());
-        return enqueue(
-                new Change(savedNatively, (table, timeMillis) -> afterOrFail(commit, table, timeMillis), commit.done));
+        var commit = new Commit(group, changes, facts);
+        var done = new CompletableFuture<Void>();
+        CompletableFuture<?> both = CompletableFuture.allOf(ready, fence.whenRead());
+        Edit edit = (table, timeMillis) -> {
+            noteUseOf(group);
+            return both.thenCompose(_ -> fence.before(changes, saved -> after(commit, table, saved, timeMillis)))
+                    .exceptionally(error -> {
+                        done.completeExceptionally(error);
+                        return table;
+                    });
+        };
+        return enqueue(new Change(both, edit, done));
     }
 
     /** Completes once they are certified. One that the table {@link GroupTable#covers covers} costs no write. */
@@ -220,7 +230,10 @@ final class TableWriter {
     }
 
     private CompletableFuture<Void> edit(BiFunction<GroupTable, Long, GroupTable> edit) {
-        return enqueue(new Change(CompletableFuture.completedFuture(null), edit, new CompletableFuture<>()));
+        return enqueue(new Change(
+                CompletableFuture.completedFuture(null),
+                (table, timeMillis) -> CompletableFuture.completedFuture(edit.apply(table, timeMillis)),
+                new CompletableFuture<>()));
     }
 
     private CompletableFuture<Void> enqueue(Change change) {
@@ -238,7 +251,7 @@ final class TableWriter {
         waiting.clear();
         Futures.forEach(changes, change -> change.ready.handle((_, _) -> change))
                 .thenCombine(held(), (_, last) -> last)
-                .thenComposeAsync(last -> write(last, changes), thread)
+                .thenComposeAsync(last -> edited(last, changes).thenCompose(table -> write(last, table)), thread)
                 .whenCompleteAsync(
                         (_, error) -> {
                             for (Change change : changes) {
@@ -252,15 +265,20 @@ final class TableWriter {
                         thread);
     }
 
-    private CompletableFuture<Void> write(StoredTable last, List<Change> changes) {
+    private CompletableFuture<GroupTable> edited(StoredTable last, List<Change> changes) {
         GroupTable table = last.table();
         if (isDue(last)) {
             table = table.withUseOf(used, last.timeMillis());
             used.clear();
         }
+        CompletableFuture<GroupTable> edited = CompletableFuture.completedFuture(table);
         for (Change change : changes) {
-            table = change.edit.apply(table, last.timeMillis());
+            edited = edited.thenCompose(before -> Futures.on(thread, change.edit.of(before, last.timeMillis())));
         }
+        return edited;
+    }
+
+    private CompletableFuture<Void> write(StoredTable last, GroupTable table) {
         return (table.equals(last.table()) ? confirm(last) : store.write(last, table))
                 .handleAsync(
                         (written, error) -> {
@@ -286,13 +304,9 @@ final class TableWriter {
         });
     }
 
-    private GroupTable afterOrFail(Commit commit, GroupTable table, long timeMillis) {
-        if (commit.savedNatively.isCompletedExceptionally()) {
-            commit.done.completeExceptionally(commit.savedNatively.exceptionNow());
-            return table;
-        }
-        noteUseOf(commit.group);
-        var before = new GroupPositions(commit.group, table, commit.savedNatively.resultNow());
+    /** Any thread may call it. It throws if there is no room. */
+    private GroupTable after(Commit commit, GroupTable table, GroupTable savedNatively, long timeMillis) {
+        var before = new GroupPositions(commit.group, table, savedNatively);
         Bookmarks stored = before.bookmarks();
         Map<TopicPartition, Optional<Bookmark>> changes = commit.changes.apply(stored);
         Predicate<TopicPartition> isSameOffset = partition -> Optional.ofNullable(
@@ -303,17 +317,13 @@ final class TableWriter {
                 changes,
                 partition -> commit.facts.of(partition, before.factsOf(partition), isSameOffset.test(partition)),
                 timeMillis);
-        if (after.isEmpty()) {
-            commit.done.completeExceptionally(refuseForRoom(commit.group));
-        }
         return after.map(changed -> changed.withoutNotes(changes.keySet().stream()
                         .filter(partition -> !stored.byPartition().containsKey(partition))
                         .map(partition -> TableNote.ofRunFrom(commit.group, partition))))
-                .orElse(table);
+                .orElseThrow(() -> refuseForRoom(commit.group));
     }
 
-    /** Any thread may call it. */
-    InvalidCommitOffsetSizeException refuseForRoom(String group) {
+    private InvalidCommitOffsetSizeException refuseForRoom(String group) {
         LOG.warn(
                 "The group {} of {} cannot commit: its offsets do not fit in the 1 MiB that it shares with an eighth of"
                         + " the app's groups. Commit less metadata, delete unused groups, or use another app's"
