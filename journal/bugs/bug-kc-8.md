@@ -18,7 +18,18 @@ Five tests had a new client publish while no quorum answered, to scripted member
 **Cost.** Each publisher asks group 0 at its start. While that is silent, its first message to another group comes 2 s later. An app that may reach only its home cannot begin while the members take over a second to answer one another.
 
 **What no client can tell.** A new client without `--secret-topic` knows nothing of a name but what the members say. So a quorum's second governance log deceives it.
-So does an added group that a recovery has lost whole and that goes on running, while group 0 is out of reach. Nobody who creates a topic knows of that group, and every answer is the same as in a plain outage of group 0 (P8).
+
+**An added group that a recovery has lost whole.** It can go on running, with a plain topic whose name an encrypted one has taken. Nobody who creates a topic knows of that group, and while group 0 is out of reach every answer is the same as in a plain outage.
+So the client has no fact, and must wait for one. An app that may use encrypted topics now takes no added group's word that a topic is plain, until a quorum of group 0 has once confirmed that very placement. It stores that beside its profile.
+
+| Option | Who waits while group 0 is down | Leaks |
+|---|---|---|
+| Any hosting group's word, as before | Nobody | Yes |
+| Only group 0's word | Every new process, in every group | No |
+| Only for added groups | Every new process that publishes there | No |
+| Only for added groups and apps that may use secrets, and stored (chosen) | Such an app, for its first message ever to that topic | No. An app that has stored it has meant the plain topic. |
+
+`PlainTopicOfAnAddedGroupTest` has the three cases. It stages the outage, since no client can tell that from the loss.
 
 **A group that has yet to hear of the recovery.** This was at first called impossible to fix too. A model that checked the argument saw that it weighed only the publisher.
 After a recovery, an encrypted topic is now created only once a quorum of every group has the present log, and a publisher takes a quorum's word in place of f + 1 members'. The two share an honest member. So creating one then needs every group, and no publish waits for group 0. A liar can keep an app that reaches only its home from beginning while group 0 is down.

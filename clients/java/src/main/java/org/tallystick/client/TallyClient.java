@@ -17,11 +17,13 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.GroupLag;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.PartitionOrder;
 import org.tallystick.client.model.PartitionSize;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.PositionWarning;
@@ -194,6 +196,16 @@ public final class TallyClient implements AutoCloseable {
      */
     public CompletableFuture<Receipt> open(Receipt receipt) {
         return call(() -> driver.engine.encryption().open(receipt));
+    }
+
+    /**
+     * How Kafka's clients number the partitions of a topic that this client has found. For an encrypted one it fails with {@link
+     * Failure#NO_KEY} if the app may not have its key.
+     */
+    public CompletableFuture<PartitionOrder> partitionOrderOf(TopicLayout topic) {
+        return topic.isEncrypted()
+                ? call(() -> driver.engine.encryption().partitionOrderOf(topic))
+                : CompletableFuture.completedFuture(PartitionOrder.natural(topic));
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */

@@ -220,7 +220,7 @@ public final class ServedApps implements RequestHandler.Source {
                 member,
                 id,
                 options.topics(),
-                !profile.keyring().wrappedSecrets().isEmpty());
+                profile.keyring().mayOpenSecrets());
         ScheduledExecutorService thread = process.threads.get();
         var claim = new ServingClaim(app, thread, process.socket, peers);
         var shared = new RequestRouter.Shared(

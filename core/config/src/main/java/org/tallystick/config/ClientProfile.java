@@ -94,7 +94,7 @@ public record ClientProfile(
                 keys,
                 credential,
                 in.has("home") ? in.member("home", roster) : member,
-                TopicKeyring.parse(in),
+                TopicKeyring.parse(in).rememberingIn(KeyFolder.beside(in.file())),
                 memory);
     }
 }

@@ -1,12 +1,10 @@
 package org.tallystick.config;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.UUID;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
@@ -34,21 +32,12 @@ public final class RosterMemory {
 
     /** @param secret the profile or key with which the client connects */
     public static RosterMemory beside(Path secret) {
-        String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
-        return beside(
-                secret,
-                stateHome.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(stateHome));
+        return beside(secret, StatePlaces.stateHome());
     }
 
     /** @param stateHome where it stores them if it cannot beside the secret */
     public static RosterMemory beside(Path secret, Path stateHome) {
-        Path near = secret.toAbsolutePath().normalize().resolveSibling(secret.getFileName() + ".roster");
-        String name = UUID.nameUUIDFromBytes(near.toString().getBytes(StandardCharsets.UTF_8)) + ".roster";
-        // A user without a home has "?" for one.
-        return new RosterMemory(
-                stateHome.isAbsolute()
-                        ? List.of(near, stateHome.resolve("tallystick").resolve(name))
-                        : List.of(near));
+        return new RosterMemory(StatePlaces.of(secret, ".roster", stateHome));
     }
 
     /** The roster with the stored changes. A file that is damaged, or does not continue it, is reported and left out. */

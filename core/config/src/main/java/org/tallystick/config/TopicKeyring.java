@@ -21,9 +21,11 @@ import org.tallystick.ledger.roster.Member;
  * @param wrappedSecrets its member's secrets, wrapped for the app's own agreement key, in hexadecimal. Empty if it has none
  * @param trustedAuthorities authority keys that are known, by other means than a quorum's word, to be their members' own
  * @param secretTopics the topics that the app refuses unless they are encrypted. Of those that cover a name, the longest counts
+ * @param memory where it keeps what it learns
  */
-public record TopicKeyring(String wrappedSecrets, Set<Member> trustedAuthorities, List<SecretTopics> secretTopics) {
-    public static final TopicKeyring EMPTY = new TopicKeyring("", Set.of(), List.of());
+public record TopicKeyring(
+        String wrappedSecrets, Set<Member> trustedAuthorities, List<SecretTopics> secretTopics, KeyMemory memory) {
+    public static final TopicKeyring EMPTY = new TopicKeyring("", Set.of(), List.of(), KeyMemory.NONE);
 
     private static final String SECRETS = "wrappedMemberKeys";
     private static final String TRUSTED = "trustedAuthorities";
@@ -40,15 +42,24 @@ public record TopicKeyring(String wrappedSecrets, Set<Member> trustedAuthorities
         var secrets = new ByteWriter();
         authorities.forEach(authority -> secrets.raw(MemberSecret.bytesOf(exchange, authority)));
         byte[] wrapped = KeyWrapping.wrap(secrets.toArray(), app.keys().agreement(), exchange.encode());
-        return new TopicKeyring(HexFormat.of().formatHex(wrapped), Set.of(), List.of());
+        return new TopicKeyring(HexFormat.of().formatHex(wrapped), Set.of(), List.of(), KeyMemory.NONE);
     }
 
     public TopicKeyring trusting(Set<Member> authorities) {
-        return new TopicKeyring(wrappedSecrets, authorities, secretTopics);
+        return new TopicKeyring(wrappedSecrets, authorities, secretTopics, memory);
     }
 
     public TopicKeyring expecting(List<SecretTopics> topics) {
-        return new TopicKeyring(wrappedSecrets, trustedAuthorities, topics);
+        return new TopicKeyring(wrappedSecrets, trustedAuthorities, topics, memory);
+    }
+
+    public TopicKeyring rememberingIn(KeyMemory other) {
+        return new TopicKeyring(wrappedSecrets, trustedAuthorities, secretTopics, other);
+    }
+
+    /** False for an app that has no business with encrypted topics. */
+    public boolean mayOpenSecrets() {
+        return !wrappedSecrets.isEmpty();
     }
 
     /** Empty if there are none, or they were wrapped for other keys. */
@@ -65,7 +76,8 @@ public record TopicKeyring(String wrappedSecrets, Set<Member> trustedAuthorities
         return new TopicKeyring(
                 in.has(SECRETS) ? HexFormat.of().formatHex(in.hexUpTo(SECRETS, MAX_WRAPPED_BYTES)) : "",
                 Set.of(),
-                List.of());
+                List.of(),
+                KeyMemory.NONE);
     }
 
     static TopicKeyring parse(JsonSection in) {

@@ -16,6 +16,7 @@ import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PartitionOrder;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.client.model.TopicCreation;
@@ -29,6 +30,7 @@ import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicLayout;
 import org.tallystick.ledger.proof.InvalidProofException;
 
 /** Writes what encrypted topics need to the governance log: members' keys, and the grants of this member's topics. */
@@ -156,6 +158,16 @@ public final class EncryptionEngine {
                                         "The message at offset " + receipt.offset() + " of " + receipt.topicPartition()
                                                 + " cannot be opened: " + why.getMessage() + ".")
                                 : error));
+    }
+
+    public CompletableFuture<PartitionOrder> partitionOrderOf(TopicLayout layout) {
+        return find(layout.name()).thenCompose(topic -> {
+            if (!topic.isEncrypted() || topic.firstPartition() != layout.firstPartition()) {
+                throw new ClientException(
+                        Failure.NO_SUCH_TOPIC, "A recovery has lost the topic " + layout.name() + ".");
+            }
+            return topics.keysOf(topic).awaitTheOrder(routes.requestDeadline()).thenApply(keys -> keys.orderOf(layout));
+        });
     }
 
     /** Otherwise a rival could pass one message off as another, which is in dispute, and get its key. */

@@ -28,6 +28,7 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PartitionOrder;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.SealedRecord;
@@ -191,9 +192,35 @@ class EncryptedTopicTest {
 
     /** Kafka's producers and Streams' repartition topics place a key as a plain topic does, and a join counts on that. */
     @Test
-    @KnownBug("CONN-1601")
     void aKeyHasThePartitionThatAJoinExpects() {
-        assertThat(partitionsOfKeys(publisher)).isEqualTo(partitionsOfKeysInAPlainTopic());
+        List<Integer> stored = partitionsOfKeys(publisher);
+        PartitionOrder order = orderSeenBy(1);
+
+        assertThat(stored.stream().map(order::kafkasNumberOf)).isEqualTo(partitionsOfKeysInAPlainTopic());
+    }
+
+    @Test
+    void theSecretOrderOutlastsAChangeOfReadersAndAGrowth() {
+        PartitionOrder before = orderSeenBy(1);
+        setReaders(AppSet.of("member-0", "member-3"));
+        exchange.await(courier.engine.growTopic(new GrowTopic(TOPIC, 32)));
+
+        PartitionOrder after = orderSeenBy(3);
+
+        assertThat(IntStream.range(0, 16).map(after::partitionOf))
+                .isEqualTo(
+                        IntStream.range(0, 16).map(before::partitionOf).boxed().toList());
+        List<Integer> added = IntStream.range(16, 32).boxed().toList();
+        assertThat(added.stream().map(after::partitionOf).toList())
+                .containsExactlyInAnyOrderElementsOf(added)
+                .isNotEqualTo(added);
+        assertThatThrownBy(() -> orderSeenBy(4)).hasMessageContaining("is secret");
+    }
+
+    private PartitionOrder orderSeenBy(int member) {
+        Topic topic = exchange.log.catalog.topic(TOPIC).orElseThrow();
+        return exchange.await(
+                exchange.appOf(member, "gateway").engine.encryption().partitionOrderOf(topic));
     }
 
     @Test

@@ -24,7 +24,8 @@ public final class Sha256 {
         SEQUENCE_TABLE,
         RECOVERY,
         TOPIC_KEY,
-        MESSAGE_KEY
+        MESSAGE_KEY,
+        KEY_MEMORY
     }
 
     private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

@@ -50,6 +50,12 @@ public final class KeyRegistry {
         return Collections.unmodifiableList(grantsByTopic.getOrDefault(topic.firstPartition(), List.of()));
     }
 
+    /** It goes by the topic's creation, and not by its first grant, which a recovery can lose while it keeps the messages. */
+    public boolean hasSecretOrder(Topic topic) {
+        return topic.isEncrypted()
+                && catalog.levelAt(catalog.createdAtHeight(topic.firstPartition())) >= FormatLevel.FOURTH;
+    }
+
     /** True if the log has this key, signed by all these authority keys. */
     public boolean holds(KeyAnnouncement announcement) {
         return earlierThan(announcement)

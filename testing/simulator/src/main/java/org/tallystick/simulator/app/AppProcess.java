@@ -53,6 +53,16 @@ public final class AppProcess {
 
     /** For a story in which it matters that a request times out. */
     public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options, Duration requestTimeout) {
+        this(context, app, options, requestTimeout, context.founders().roster().asFounded());
+    }
+
+    /** For an app whose roster file is later than the founding. */
+    public AppProcess(
+            GroupContext context,
+            SimulatedMembers.App app,
+            ClientOptions options,
+            Duration requestTimeout,
+            Roster roster) {
         this.context = context;
         this.app = app;
         startedAtMicros = context.world().nowMicros();
@@ -60,14 +70,14 @@ public final class AppProcess {
         clock = new SimulatedClock(context.world(), 1);
         clock.setDateError(context.dice().nextLong(-60_000, 60_000));
         loopTimer = new LoopTimer(context.world(), this, this::takeTurn);
-        rosters = new LatestRoster(context.founders().roster().asFounded());
+        rosters = new LatestRoster(roster);
         engine = new ClientEngine(
                 new Identity(
                         rosters.get(),
                         app.credential(),
                         app.keys(),
                         context.checker().apps().secrets().isInUse()
-                                ? context.founders().keyringOf(app.credential().app())
+                                ? context.founders().keyringOf(app)
                                 : TopicKeyring.EMPTY),
                 options.withProofs(new ProofCache(context.signatures()))
                         .withRequestTimeout(requestTimeout)

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.tallystick.config.KeyMemory;
 import org.tallystick.config.TopicKeyring;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -34,7 +35,11 @@ public final class SimulatedMembers {
     private static final Map<List<Integer>, SimulatedMembers> BY_SIZE = new ConcurrentHashMap<>();
 
     /** An app's identity and secrets. */
-    public record App(Credential credential, PrivateKeys keys) {}
+    public record App(Credential credential, PrivateKeys keys, KeyMemory memory) {
+        public App(Credential credential, PrivateKeys keys) {
+            this(credential, keys, new SimulatedKeyMemory());
+        }
+    }
 
     private final List<SigningKey> authorities;
     /** Group by group. */
@@ -147,8 +152,10 @@ public final class SimulatedMembers {
     }
 
     /** With its member's secret. The wrapping is not seeded, but is never sent. */
-    public TopicKeyring keyringOf(AppId app) {
-        return TopicKeyring.issue(roster.exchange(), List.of(authorities.get(app.member())), app);
+    public TopicKeyring keyringOf(App app) {
+        AppId id = app.credential.app();
+        return TopicKeyring.issue(roster.exchange(), List.of(authorities.get(id.member())), id)
+                .rememberingIn(app.memory);
     }
 
     public App app(int member, String name) {

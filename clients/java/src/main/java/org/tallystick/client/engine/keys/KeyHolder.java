@@ -12,12 +12,14 @@ import org.tallystick.config.SecretTopics;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.MemberKey;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicKeyId;
+import org.tallystick.ledger.governance.TopicLayout;
 
 /** One app's secrets, and its judgement of other members' keys. */
 public final class KeyHolder {
@@ -43,6 +45,26 @@ public final class KeyHolder {
                 .max(Comparator.comparingInt(one -> one.names().equals(topic)
                         ? Integer.MAX_VALUE
                         : one.names().length()));
+    }
+
+    /** Whether an added group's word that the topic is plain will do. See {@link #rememberAsPlain}. */
+    public boolean trustsAddedGroupsOn(TopicLayout topic) {
+        return !identity.keyring().mayOpenSecrets()
+                || identity.keyring().memory().load(nameOf(topic)).isPresent();
+    }
+
+    /** A quorum of group 0 has shown that the plain topic exists. Until then an app that can use secrets takes no added group's word for it. */
+    public void rememberAsPlain(TopicLayout topic) {
+        if (!trustsAddedGroupsOn(topic)) {
+            identity.keyring().memory().store(nameOf(topic), new byte[0]);
+        }
+    }
+
+    private Digest nameOf(TopicLayout topic) {
+        Digest exchange = exchange();
+        return Sha256.hash(
+                Sha256.Domain.KEY_MEMORY,
+                out -> out.string("plain").put(exchange).put(topic.placements().get(0)));
     }
 
     /** Unwrapped on first use, so that an app without encrypted topics pays nothing. */

@@ -11,10 +11,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.PartitionOrder;
 import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
 import org.tallystick.config.KeyWrapping;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
@@ -22,8 +24,10 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.KeyAnnouncement;
 import org.tallystick.ledger.governance.KeyGrant;
 import org.tallystick.ledger.governance.MemberKey;
+import org.tallystick.ledger.governance.Placement;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicKeyId;
+import org.tallystick.ledger.governance.TopicLayout;
 
 /** The keys of one encrypted topic that an app can get from the governance log as far as it has read it. */
 public final class TopicKeys implements RecordSealer {
@@ -31,6 +35,7 @@ public final class TopicKeys implements RecordSealer {
     private final KeyHolder holder;
     private final List<KeyGrant> logged;
     private final int recovery;
+    private final boolean hasSecretOrder;
     private final List<String> members;
     private final List<KeyAnnouncement> announcements;
 
@@ -45,12 +50,15 @@ public final class TopicKeys implements RecordSealer {
     private final @Nullable HmacKey partitioner;
     private final @Nullable TopicKey latest;
     private final @Nullable String objection;
+    private List<Placement> orderedPlacements = List.of();
+    private @Nullable PartitionOrder order;
 
     public TopicKeys(Topic topic, Catalog catalog, KeyHolder holder) {
         this.topic = topic;
         this.holder = holder;
         logged = List.copyOf(catalog.keys().grantsOf(topic));
         recovery = catalog.recovery();
+        hasSecretOrder = catalog.keys().hasSecretOrder(topic);
         members = catalog.roster().memberNames();
         announcements = catalog.keys().announcementsOf(topic.owner());
         NavigableMap<Integer, MemberKey> ownerKeys = holder.trustedKeysOf(topic.owner(), catalog);
@@ -241,11 +249,35 @@ public final class TopicKeys implements RecordSealer {
         return key != null;
     }
 
-    /** Not negative. Without the topic's keys, nobody can tell which partition a guessed key would go to. */
-    public int hashOf(byte[] messageKey) {
-        return ByteBuffer.wrap(Objects.requireNonNull(partitioner).hash(messageKey))
-                        .getInt()
-                & Integer.MAX_VALUE;
+    /** Without the topic's keys, nobody can tell which partition a guessed key would go to. */
+    public int partitionFor(byte[] messageKey, int kafkasHash, TopicLayout layout) {
+        if (hasSecretOrder) {
+            return orderOf(layout).partitionOf(kafkasHash % layout.partitionCount());
+        }
+        return (secretHashOf(messageKey).getInt() & Integer.MAX_VALUE) % layout.partitionCount();
+    }
+
+    public boolean knowsTheOrder() {
+        return !hasSecretOrder || partitioner != null;
+    }
+
+    /** Only if it {@link #knowsTheOrder}. */
+    public PartitionOrder orderOf(TopicLayout layout) {
+        if (order == null || !orderedPlacements.equals(layout.placements())) {
+            orderedPlacements = layout.placements();
+            order = hasSecretOrder
+                    ? PartitionOrder.sortedBy(
+                            layout,
+                            partition -> secretHashOf(
+                                            new ByteWriter().u32(partition).toArray())
+                                    .getLong())
+                    : PartitionOrder.natural(layout);
+        }
+        return order;
+    }
+
+    private ByteBuffer secretHashOf(byte[] bytes) {
+        return ByteBuffer.wrap(Objects.requireNonNull(partitioner).hash(bytes));
     }
 
     /** The last that the owner has signed. */

@@ -11,6 +11,7 @@ import org.tallystick.client.engine.keys.TopicKeys;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.RecordOrigin;
 import org.tallystick.client.model.RecordSealer;
 import org.tallystick.client.model.SealedRecord;
@@ -151,6 +152,40 @@ public final class KeyWatch {
                 scheduler.now() + CONFIRMATION_MICROS,
                 (catalog, isConfirmed) -> then.run(),
                 error -> then.run());
+    }
+
+    /** Completes with keys that {@linkplain TopicKeys#knowsTheOrder know the order} of the partitions. */
+    public CompletableFuture<TopicKeys> awaitTheOrder(long deadlineMicros) {
+        if (keys.knowsTheOrder()) {
+            return CompletableFuture.completedFuture(keys);
+        }
+        var known = new CompletableFuture<TopicKeys>();
+        Runnable conclude = () -> {
+            if (keys.knowsTheOrder()) {
+                known.complete(keys);
+            } else {
+                known.completeExceptionally(new ClientException(
+                        Failure.NO_KEY,
+                        "The order of the partitions of " + topic.name() + " is secret: " + keys.objectionToSealing()
+                                + "."));
+            }
+        };
+        topics.governance.await(
+                catalog -> {
+                    learn(topics.governance);
+                    return keys.knowsTheOrder();
+                },
+                Assurance.QUORUM,
+                deadlineMicros,
+                (catalog, isConfirmed) -> {
+                    if (keys.hasAnyGrant()) {
+                        conclude.run();
+                    } else {
+                        awaitFirstGrant(conclude);
+                    }
+                },
+                known::completeExceptionally);
+        return known;
     }
 
     /** True if the record's key is at hand, or a quorum has shown since the record came that the app cannot get it. */

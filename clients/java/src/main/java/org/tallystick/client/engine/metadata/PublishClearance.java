@@ -2,6 +2,7 @@ package org.tallystick.client.engine.metadata;
 
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,12 +20,14 @@ import org.tallystick.ledger.wire.ToNode;
 public final class PublishClearance {
 
     private final TopicDirectory topics;
+    private final int foundingGroups;
 
     /** The first partitions of the plain topics that are known not to have been lost when they were first used. */
     private final Set<Integer> knownToBePlain = new HashSet<>(2);
 
-    PublishClearance(TopicDirectory topics) {
+    PublishClearance(TopicDirectory topics, int foundingGroups) {
         this.topics = topics;
+        this.foundingGroups = foundingGroups;
     }
 
     /** @param goesByKey whether the count of partitions decides where the message goes */
@@ -77,6 +80,7 @@ public final class PublishClearance {
     private void ruleOutALoss(TopicLayout shown, Runnable then, Consumer<ClientException> failed) {
         topics.findForPublishing(
                 shown,
+                witnessesOf(shown).isEmpty(),
                 topic -> {
                     Runnable onKept = () -> {
                         knownToBePlain.add(topic.firstPartition());
@@ -86,18 +90,27 @@ public final class PublishClearance {
                         then.run();
                     };
                     if (topics.wasConfirmed(topic)) {
+                        if (topic.groups().stream().anyMatch(this::isAdded)) {
+                            topics.keyHolder.rememberAsPlain(topic);
+                        }
                         onKept.run();
                     } else {
-                        askHosts(
-                                topic,
-                                topic.groups().stream()
-                                        .filter(group -> group != GroupTree.ROOT)
-                                        .iterator(),
-                                onKept,
-                                failed);
+                        askHosts(topic, witnessesOf(topic).iterator(), onKept, failed);
                     }
                 },
                 failed);
+    }
+
+    /** A recovery can lose an added group whole. It then runs on unknown to whoever gives its topic's name to an encrypted one. */
+    private List<Integer> witnessesOf(TopicLayout topic) {
+        return topic.groups().stream()
+                .filter(group -> group != GroupTree.ROOT)
+                .filter(group -> !isAdded(group) || topics.keyHolder.trustsAddedGroupsOn(topic))
+                .toList();
+    }
+
+    private boolean isAdded(int group) {
+        return group >= foundingGroups;
     }
 
     /** A revoked app is shown no recovery, so it could try for ever. The governance log has the proof of its revocation. */

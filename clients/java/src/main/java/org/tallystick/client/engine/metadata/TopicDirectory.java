@@ -123,7 +123,8 @@ public final class TopicDirectory {
         this.receipts = new ReceiptFactory(trusted);
         this.placements = new PlacementFetcher(scheduler, trusted);
         this.growth = new GrowthWatch(scheduler, trusted, this, routes.contact);
-        this.publishing = new PublishClearance(this);
+        this.publishing =
+                new PublishClearance(this, trusted.roster().asFounded().groups().size());
         routes.whenGrown(growth::onNotice);
     }
 
@@ -266,9 +267,10 @@ public final class TopicDirectory {
         findKept(name, deadlineMicros, Wanted.FOR_READING, found, failed);
     }
 
-    /** Like {@link #findKept}, but the topic is never unconfirmed. One that lies in group 0 alone has no other way to be confirmed, so that is asked even in an outage. */
-    void findForPublishing(TopicLayout shown, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
-        if (shown.groups().stream().allMatch(group -> group == GroupTree.ROOT)) {
+    /** Like {@link #findKept}, but the topic is never unconfirmed. If only group 0 can confirm it, that is asked even in an outage. */
+    void findForPublishing(
+            TopicLayout shown, boolean needsGroupZero, Consumer<TopicLayout> found, Consumer<ClientException> failed) {
+        if (needsGroupZero) {
             lossCheck.forgetOutage();
         }
         findKept(shown.name(), Scheduler.NEVER, Wanted.provenSince(0), found, failed);

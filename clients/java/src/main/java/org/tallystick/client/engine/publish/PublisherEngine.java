@@ -258,8 +258,7 @@ public final class PublisherEngine {
                 return;
             }
         }
-        int index =
-                message.partition != null ? message.partition : choiceFor(message.key, keys) % topic.partitionCount();
+        int index = message.partition != null ? message.partition : partitionFor(message.key, topic, keys);
         int group = topic.groupOf(index);
         if (lastSender == null || group != lastGroup) {
             lastSender = sender(group);
@@ -285,11 +284,12 @@ public final class PublisherEngine {
         message.withdrawal = any -> awaitingPartition.remove(message) && cancel.getAsBoolean();
     }
 
-    private int choiceFor(byte @Nullable [] key, @Nullable TopicKeys keys) {
+    private int partitionFor(byte @Nullable [] key, TopicLayout topic, @Nullable TopicKeys keys) {
         if (key == null) {
-            return stickyChoice();
+            return stickyChoice() % topic.partitionCount();
         }
-        return keys == null ? PendingMessage.kafkaHashOf(key) : keys.hashOf(key);
+        int hash = PendingMessage.kafkaHashOf(key);
+        return keys == null ? hash % topic.partitionCount() : keys.partitionFor(key, hash, topic);
     }
 
     /** Messages without a key that come together go to one partition, where they share a slice. */
