@@ -213,7 +213,6 @@ final class RequestRouter implements RequestHandler {
 
     @Override
     public ApiMessage recheck(ApiMessage answer) {
-        producing.onSent(answer);
         hasAnswered = true;
         return shared.coordinator.recheck(answer);
     }
@@ -322,7 +321,7 @@ final class RequestRouter implements RequestHandler {
     }
 
     /**
-     * P8: to a client without a name every coordinator is broker 0, and aiokafka keeps its connection to that when the address changes.
+     * P8: a client without a name may know every coordinator as broker 0, and keep its connection to that when the address changes.
      * The connection never ends just after such an answer, at which kafkajs asks on it for the coordinator.
      */
     private void hangUpIfMisdirected(ClientSoftware software, @Nullable Throwable error) {

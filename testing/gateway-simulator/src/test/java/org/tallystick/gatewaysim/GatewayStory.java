@@ -126,7 +126,7 @@ abstract class GatewayStory implements AutoCloseable {
 
     /** Like librdkafka, it tries again for as long as it is told to. It gives up after 40 tries. */
     Errors produce(SimulatedGateway gateway, ProduceRequestData batch) {
-        return produce(gateway, ClientSoftware.OTHER, batch);
+        return produce(gateway, ClientSoftware.LIBRDKAFKA, batch);
     }
 
     Errors produce(SimulatedGateway gateway, ClientSoftware software, ProduceRequestData batch) {

@@ -23,12 +23,6 @@ class OpenBugsTest {
         InTheSimulator.run(TopicsAsToldTest.class, "startAiokafkaWhileTheStandbyIsDown");
     }
 
-    @KnownBug("KC-2")
-    @Test
-    void aRetryThatComesTwoDaysAfterItsFirstTryWasTrimmedIsNotLoggedAgain() throws Exception {
-        InTheSimulator.run(VeryLateRetryTest.class, "retryWhatIsTrimmedToo");
-    }
-
     @KnownBug("GW-203")
     @Test
     void aGatewayThatHearsFromNobodyGivesNoOldCountOfPartitions() throws Exception {

@@ -288,9 +288,11 @@ class TopicsAsToldTest extends GatewayStory {
 
         IntStream.range(1, simulation.addresses.size()).forEach(this::startGateway);
 
-        assertThat(told(askAsAiokafkaDoesFirst(holder)).partitions())
-                .map(MetadataResponsePartition::leaderId)
-                .containsExactly(0, 0);
+        MetadataResponseData whole = await(askAsAiokafkaDoesFirst(holder));
+        assertThat(whole.topics().find(TOPIC).partitions())
+                .map(partition -> whole.brokers().find(partition.leaderId()))
+                .map(leader -> leader.host())
+                .containsExactly(holder.toString(), holder.toString());
     }
 
     /** Its producer does not ask again before its first send, and by then the holder may have died. */

@@ -3,9 +3,15 @@ package org.tallystick.gatewaysim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.tallystick.simulator.machine.SimulatedMachine;
 
@@ -64,15 +70,78 @@ class VeryLateRetryTest extends GatewayStory {
         assertThat(produce(gateway, batch(successor, 0, 0, "first"))).isEqualTo(Errors.NONE);
     }
 
-    /** {@link OpenBugsTest} runs it. */
-    void retryWhatIsTrimmedToo() {
+    @Test
+    void aRetryThatComesTwoDaysAfterItsFirstTryWasTrimmedIsNotLoggedAgain() {
+        SimulatedGateway gateway = logFirstAndTrimIt();
+
+        assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+
+        assertThat(log()).containsExactly("first");
+    }
+
+    @Test
+    void aTrimmedPartitionTakesASleepersFreshRecordsAndANewProducersOldOnes() {
+        SimulatedGateway gateway = logFirstAndTrimIt();
+
+        assertThat(produce(gateway, stamped(1, simulation.world.trueDateMillis(), "second")))
+                .isEqualTo(Errors.NONE);
+        assertThat(produce(gateway, batch(newProducer(gateway), 0, 0, "third"))).isEqualTo(Errors.NONE);
+
+        assertThat(log()).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void aTrimFromBeforeAProducerBeganDoesNotStopItsOldRecords() {
+        SimulatedGateway gateway = logFirstAndTrimIt();
+        pass(Duration.ofMinutes(3));
+        producer = newProducer(gateway);
+
+        gateway = rest(gateway, Duration.ofDays(2));
+
+        assertThat(produce(gateway, batch(producer, 0, 0, "second"))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aRetryOfAnAppThatMayNotReadTheTopicIsNotLoggedAgainAfterTwoDays() {
+        SimulatedGateway gateway = startGateway(0);
+        String anotherApp = simulation.profile.roster().memberName(0) + "/audit";
+        assertThat(create(gateway, TOPIC, 1, Map.of("tallystick.readers", anotherApp)))
+                .isEqualTo(Errors.NONE);
+        producer = newProducer(gateway);
+        assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.NONE);
+
+        gateway = rest(gateway, Duration.ofDays(2));
+
+        assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(log()).containsExactly("first");
+    }
+
+    @Test
+    void aRetryWithoutATimestampIsNotLoggedAgainAfterTwoDays() {
+        SimulatedGateway gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(7));
+        producer = newProducer(gateway);
+        assertThat(produce(gateway, stamped(0, RecordBatch.NO_TIMESTAMP, "first")))
+                .isEqualTo(Errors.NONE);
+
+        gateway = rest(gateway, Duration.ofDays(2));
+
+        assertThat(produce(gateway, stamped(0, RecordBatch.NO_TIMESTAMP, "first")))
+                .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+        assertThat(log()).containsExactly("first");
+    }
+
+    private ProduceRequestData stamped(int sequence, long stampMillis, String value) {
+        var record = new SimpleRecord(stampMillis, Utils.utf8(value));
+        return SimulatedProducer.requestFor(
+                TOPIC, 0, MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, sequence, record));
+    }
+
+    private SimulatedGateway logFirstAndTrimIt() {
         SimulatedGateway gateway = logFirstAndRestForTwoDays(Duration.ofSeconds(10));
         exchange.runUntilExpired(exchange.context().checker().placedTopic(TOPIC).orElseThrow());
         pass(Duration.ofSeconds(10));
-
-        var _ = produce(gateway, batch(producer, 0, 0, "first"));
-
-        assertThat(log()).containsExactly("first");
+        return gateway;
     }
 
     private SimulatedGateway logFirstAndRestForTwoDays(Duration retention) {
@@ -84,6 +153,10 @@ class VeryLateRetryTest extends GatewayStory {
         createTopic(gateway, 1, retention);
         producer = newProducer(gateway);
         assertThat(produce(gateway, batch(producer, 0, 0, "first"))).isEqualTo(Errors.NONE);
+        return rest(gateway, rest);
+    }
+
+    private SimulatedGateway rest(SimulatedGateway gateway, Duration rest) {
         gateway.kill();
         exchange.cutPowerEverywhere();
         pass(rest);

@@ -37,46 +37,90 @@ import org.tallystick.ledger.roster.Address;
  * Describes the exchange as a Kafka cluster whose brokers are gateways. The one that serves the app leads every partition and coordinates
  * every group. Leaders change behind it without any client having to hear of it.
  *
+ * <p>P8: a client must be shown the same cluster on all of its connections, though it may give its name on only some. So a broker's ID
+ * follows from its address alone, unless the request could be kafkajs's. Java's client, which always gives its name, is shown further brokers.
+ *
  * @param brokers all that clients may turn to, the leader included
+ * @param partsGroups whether each gateway is one broker for each group of nodes. P2: the client then has a connection for each, so a batch
+ *     can wait for its group without holding up the answers about others. If it were refused instead, its retry could come out of order
  * @param hasEpochs whether partitions are given their {@link LeaderEpochs}
  */
-public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs) {
+public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGroups, boolean hasEpochs) {
     /** The highest that it knows. aiokafka asks in a lower one, and kafka-python in 1 or a higher one. */
     private static final int METADATA_VERSION_OF_KAFKAJS = 6;
 
+    private static final int COORDINATOR_VERSION_OF_KAFKAJS = 2;
+
+    /** That of Kafka 2.3. Later releases ask for a coordinator in another version than kafkajs, and give their names. */
+    private static final int LAST_METADATA_VERSION_BEFORE_NAMES = 8;
+
+    /** IDs are small, because the Java client numbers coordinators down from the largest integer. */
+    private static final int BROKER_IDS = (1 << 29) - 3;
+
+    /** Neighbouring hosts and ports have IDs that differ by small multiples of 1, 31 and 65,537. This is far from all of those. */
+    private static final long IDS_BETWEEN_GROUPS = 331_804_471;
+
     /**
      * P4: to kafkajs all gateways are one broker. It lends a request its sequence numbers under a lock for each broker, so with two
-     * a retry could get other numbers while a request to the dead gateway holds its own. It finds the next gateway by its
-     * bootstrap servers. kafka-python and aiokafka give no name either, but ask only the brokers of the last answer, so they are shown the standbys too.
+     * a retry could get other numbers while a request to the dead gateway holds its own. It finds the next gateway by its bootstrap servers.
      */
     public static ClusterMetadata shownTo(
             ClientSoftware software, AbstractRequest request, Address leader, List<Address> standbys) {
-        if (software == ClientSoftware.UNNAMED) {
-            var first = new Node(0, leader.host(), leader.port());
-            boolean mayBeKafkajs =
-                    request instanceof MetadataRequest && request.version() == METADATA_VERSION_OF_KAFKAJS;
-            Stream<Node> others = standbys.stream()
-                    .filter(one -> !mayBeKafkajs && !one.equals(leader))
-                    .map(ClusterMetadata::brokerAt);
-            return new ClusterMetadata(
-                    first, Stream.concat(Stream.of(first), others).toList(), false);
-        }
+        boolean isLeaderZero = software == ClientSoftware.UNNAMED && mayShareKafkajssCoordinator(request);
+        boolean isAlone =
+                isLeaderZero && request instanceof MetadataRequest && request.version() == METADATA_VERSION_OF_KAFKAJS;
+        Node first = isLeaderZero ? new Node(0, leader.host(), leader.port()) : brokerAt(leader);
+        Stream<Node> others = standbys.stream()
+                .filter(one -> !isAlone && !one.equals(leader))
+                .distinct()
+                .map(ClusterMetadata::brokerAt);
         return new ClusterMetadata(
-                brokerAt(leader),
-                Stream.concat(Stream.of(leader), standbys.stream())
-                        .distinct()
-                        .map(ClusterMetadata::brokerAt)
-                        .toList(),
+                first,
+                Stream.concat(Stream.of(first), others).toList(),
+                software.takesBrokersAtOneAddress(),
                 LeaderEpochs.areCheckedBy(software));
     }
 
-    /**
-     * Gateways at different addresses are different brokers. librdkafka would otherwise overwrite the one's address with the other's,
-     * and never come back to it. The ID is small, because the Java client numbers coordinators down from the largest integer.
-     */
+    /** kafka-python and sarama ask for a coordinator just as kafkajs does. They are told of broker 0 there, so their lists must have it too. */
+    private static boolean mayShareKafkajssCoordinator(AbstractRequest request) {
+        return switch (request) {
+            case FindCoordinatorRequest _ -> request.version() == COORDINATOR_VERSION_OF_KAFKAJS;
+            case MetadataRequest _ ->
+                request.version() >= METADATA_VERSION_OF_KAFKAJS
+                        && request.version() <= LAST_METADATA_VERSION_BEFORE_NAMES;
+            default -> false;
+        };
+    }
+
+    /** Gateways at different addresses are different brokers. librdkafka would otherwise overwrite the one's address with the other's, and never come back to it. */
     private static Node brokerAt(Address gateway) {
-        int id = Math.floorMod((long) gateway.host().hashCode() + (long) gateway.port() * 65_537, (1 << 29) - 3);
+        int id = Math.floorMod((long) gateway.host().hashCode() + (long) gateway.port() * 65_537, BROKER_IDS);
         return new Node(id, gateway.host(), gateway.port());
+    }
+
+    private static int idFor(Node gateway, int group) {
+        return Math.floorMod(gateway.id() + group * IDS_BETWEEN_GROUPS, BROKER_IDS);
+    }
+
+    private int brokersPerGateway(GatewayApp app) {
+        return partsGroups ? app.client().roster().groups().size() : 1;
+    }
+
+    /** It is always among {@link #allBrokers}, even if the gateway has heard of the partition before its group. */
+    private int leaderOf(GatewayApp app, Topic topic, int index) {
+        int group = topic.groupOf(index);
+        return idFor(leader, group < brokersPerGateway(app) ? group : 0);
+    }
+
+    /**
+     * Every answer has all of them, because an admin client looks a partition's leader up in a list for which it has named no topic. The
+     * standbys have as many as the leader, or a client that looks for a way round a frozen leader would mostly try its other names.
+     */
+    private Stream<Node> allBrokers(GatewayApp app) {
+        int groups = brokersPerGateway(app);
+        return brokers.stream()
+                .flatMap(gateway -> IntStream.range(0, groups)
+                        .mapToObj(group -> new Node(idFor(gateway, group), gateway.host(), gateway.port())));
     }
 
     /** kafka-python shows any failure to make the list as an empty one. */
@@ -144,7 +188,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
         return new MetadataResponseData()
                 .setClusterId(idOf(app))
                 .setControllerId(leader.id())
-                .setBrokers(new MetadataResponseBrokerCollection(brokers.stream()
+                .setBrokers(new MetadataResponseBrokerCollection(allBrokers(app)
                         .map(one -> new MetadataResponseBroker()
                                 .setNodeId(one.id())
                                 .setHost(one.host())
@@ -195,13 +239,13 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
-                                .setLeaderId(leader.id())
+                                .setLeaderId(leaderOf(app, topic, index))
                                 .setLeaderEpoch(
                                         hasEpochs
                                                 ? app.recoveries().lookUp(topic, index)
                                                 : RecordBatch.NO_PARTITION_LEADER_EPOCH)
-                                .setReplicaNodes(List.of(leader.id()))
-                                .setIsrNodes(List.of(leader.id())))
+                                .setReplicaNodes(List.of(leaderOf(app, topic, index)))
+                                .setIsrNodes(List.of(leaderOf(app, topic, index))))
                         .toList());
     }
 
@@ -219,7 +263,7 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean hasEpochs
                 .setClusterAuthorizedOperations(AuthorizedOperations.ON_THE_CLUSTER)
                 .setClusterId(idOf(app))
                 .setControllerId(leader.id())
-                .setBrokers(new DescribeClusterBrokerCollection(brokers.stream()
+                .setBrokers(new DescribeClusterBrokerCollection(allBrokers(app)
                         .map(one -> new DescribeClusterBroker()
                                 .setBrokerId(one.id())
                                 .setHost(one.host())

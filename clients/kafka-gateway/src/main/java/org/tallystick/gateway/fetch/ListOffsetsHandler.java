@@ -56,7 +56,7 @@ public final class ListOffsetsHandler {
 
     public CompletableFuture<ListOffsetsResponseData> answer(ListOffsetsRequest request, ClientSoftware software) {
         // Looking up a time, librdkafka passes every error on to its app.
-        searches.setClientAsksAgain(software != ClientSoftware.OTHER);
+        searches.setClientAsksAgain(software.repeatsLookUps());
         boolean hasTimes = request.topics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .anyMatch(asked -> isByTimestamp(asked.timestamp()));

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.Message;
-import org.tallystick.gateway.wire.PlainCopies;
 import org.tallystick.gateway.wire.TimestampLead;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.codec.MalformedException;
@@ -60,20 +59,12 @@ final class OutgoingBatch {
                     message.timeMillis(),
                     message.chainHash(),
                     message.possiblyStale());
-            if (message.isOpened()) {
-                verified.addFirst(flag(VerifiedHeaders.DECRYPTED));
-            }
+            verified.addFirst(flag(message.isOpened() ? VerifiedHeaders.DECRYPTED : VerifiedHeaders.PLAIN));
         }
         long recovery = LeaderSchedule.recoveryOf(message.positionAfter().view());
         // Not through the message, which would keep what it has unpacked.
         try {
-            Content content = message.decode();
-            List<RecordHeader> headers = verified;
-            if (!message.isOpened() && PlainCopies.namesAnOrigin(content)) {
-                headers = new ArrayList<>(verified);
-                headers.addFirst(flag(VerifiedHeaders.PLAIN));
-            }
-            return add(content, headers, message.timeMillis(), recovery);
+            return add(message.decode(), verified, message.timeMillis(), recovery);
         } catch (MalformedException e) {
             var marked = new ArrayList<>(verified);
             marked.add(flag(VerifiedHeaders.UNDECODABLE));

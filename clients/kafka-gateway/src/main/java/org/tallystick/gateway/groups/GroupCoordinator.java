@@ -334,7 +334,7 @@ public final class GroupCoordinator {
         if (!(cause instanceof RetriableException)) {
             return error;
         }
-        if (caller.software != ClientSoftware.OTHER) {
+        if (caller.software.repeatsLookUps()) {
             return Errors.NOT_COORDINATOR.exception(cause.getMessage());
         }
         if (cause instanceof NotCoordinatorException) {

@@ -28,7 +28,9 @@ record BatchOutcome(
                         if (!one.isCompletedExceptionally()) {
                             receipts.add(one.resultNow());
                         } else if (!KafkaErrors.is(Failure.RECEIPT_EXPIRED, one.exceptionNow())) {
-                            return new BatchOutcome(index, receipts, one.exceptionNow());
+                            Throwable error = one.exceptionNow();
+                            return new BatchOutcome(
+                                    index, receipts, index == 0 ? error : MissingKeys.behindLoggedRecords(error));
                         }
                     }
                     return new BatchOutcome(each.size(), receipts, null);

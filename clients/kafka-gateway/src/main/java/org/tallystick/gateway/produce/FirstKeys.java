@@ -1,6 +1,7 @@
 package org.tallystick.gateway.produce;
 
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -9,6 +10,8 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -32,22 +35,64 @@ final class FirstKeys {
     private final GatewayApp app;
     private final ScheduledExecutorService thread;
 
-    /** The topics that have a key, or are being seen to. */
-    private final Set<String> settled = ConcurrentHashMap.newKeySet();
+    /** By topic. Each completes with whether it has handed out a key, and fails if that is to be tried again. */
+    private final Map<String, CompletableFuture<Boolean>> attempts = new ConcurrentHashMap<>();
 
     FirstKeys(GatewayApp app, ScheduledExecutorService thread) {
         this.app = app;
         this.thread = thread;
     }
 
-    /** @param logged completes if the batch is logged, which shows that there is a key */
-    void onBatchFor(Topic topic, String user, CompletableFuture<?> logged) {
-        if (topic.isEncrypted()
-                && topic.owner().equals(app.member())
-                && app.hasItsMembersSecret()
-                && settled.add(topic.name())) {
-            var _ = thread.schedule(() -> completeUnless(logged, topic, user), PATIENCE_SECONDS, TimeUnit.SECONDS);
+    /**
+     * Completes with whether the topic may get its first key after this batch has come. If so, a lack of it is no reason to give the batch up.
+     *
+     * @param logged completes if the batch is logged, which shows that there is a key
+     */
+    CompletableFuture<Boolean> onBatchFor(Topic topic, String user, CompletableFuture<?> logged) {
+        if (!topic.isEncrypted() || !topic.owner().equals(app.member()) || !app.hasItsMembersSecret()) {
+            return CompletableFuture.completedFuture(false);
         }
+        var next = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> earlier = attempts.putIfAbsent(topic.name(), next);
+        if (earlier == null) {
+            begin(next, topic, user, logged);
+        } else if (earlier.state() == Future.State.SUCCESS) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return Objects.requireNonNullElse(earlier, next).exceptionally(_ -> true);
+    }
+
+    private void begin(CompletableFuture<Boolean> attempt, Topic topic, String user, CompletableFuture<?> logged) {
+        var isLogged = new CompletableFuture<Boolean>();
+        var _ = logged.whenComplete((_, error) -> {
+            if (error == null || KafkaErrors.is(Failure.NO_KEY, error)) {
+                isLogged.complete(error == null);
+            }
+        });
+        var _ = isLogged.completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .thenComposeAsync(
+                        isSo -> isSo ? CompletableFuture.completedFuture(false) : completeIfKeyless(topic, user),
+                        thread)
+                .whenComplete((hasHandedOut, error) -> {
+                    if (error == null) {
+                        attempt.complete(hasHandedOut);
+                    } else {
+                        onFailed(attempt, topic, error);
+                    }
+                });
+    }
+
+    private void onFailed(CompletableFuture<Boolean> attempt, Topic topic, Throwable error) {
+        LOG.warn(
+                "No first key could be handed out for {}. {}",
+                topic.name(),
+                KafkaErrors.causeOf(error).getMessage());
+        if (KafkaErrors.is(Failure.NO_KEY, error)) {
+            attempt.complete(false);
+        } else {
+            attempt.completeExceptionally(error);
+        }
+        var _ = thread.schedule(() -> attempts.remove(topic.name()), PAUSE_AFTER_A_FAILURE_SECONDS, TimeUnit.SECONDS);
     }
 
     /** A quorum can change the readers in the log. So another member gets the key only by the operator's word, or by this app's signature. */
@@ -88,29 +133,19 @@ final class FirstKeys {
         }
     }
 
-    private void completeUnless(CompletableFuture<?> logged, Topic topic, String user) {
-        if (logged.state() == Future.State.SUCCESS) {
-            return;
-        }
-        var _ = app.client()
+    private CompletableFuture<Boolean> completeIfKeyless(Topic topic, String user) {
+        return app.client()
                 .governance()
                 .read(catalog -> catalog.topic(topic.name())
                         .filter(found -> found.firstPartition() == topic.firstPartition())
                         .map(found -> catalog.keys().grantsOf(found).isEmpty()))
-                .thenCompose(lacksAKey -> !lacksAKey.possiblyStale()
-                                && lacksAKey.value().isPresent()
-                        ? lacksAKey.value().get() ? complete(topic, user) : CompletableFuture.completedFuture(null)
-                        : CompletableFuture.failedFuture(
-                                new TimeoutException("No quorum confirms that it still exists.")))
-                .whenComplete((_, error) -> {
-                    if (error != null) {
-                        LOG.warn(
-                                "A batch for {} waits, perhaps for the topic's first key. {}",
-                                topic.name(),
-                                KafkaErrors.causeOf(error).getMessage());
-                        var _ = thread.schedule(
-                                () -> settled.remove(topic.name()), PAUSE_AFTER_A_FAILURE_SECONDS, TimeUnit.SECONDS);
+                .thenCompose(lacksAKey -> {
+                    if (lacksAKey.possiblyStale() || lacksAKey.value().isEmpty()) {
+                        throw new TimeoutException("No quorum confirms that it still exists.");
                     }
+                    return lacksAKey.value().get()
+                            ? complete(topic, user).thenApply(_ -> true)
+                            : CompletableFuture.completedFuture(false);
                 });
     }
 
@@ -120,7 +155,8 @@ final class FirstKeys {
                         may -> may
                                 ? createAgain(topic)
                                 : CompletableFuture.failedFuture(
-                                        new IllegalStateException(
+                                        new ClientException(
+                                                Failure.NO_KEY,
                                                 "It has none, and this app has not named its readers. Whoever created it must do so again.")));
     }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.tallystick.client.Subscriber;
@@ -12,8 +13,10 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
@@ -29,7 +32,8 @@ import org.tallystick.ledger.governance.Topic;
  * end, so no memory is long enough.
  *
  * <p>A retry keeps its timestamps. So its first try was logged after its producer began, no longer before its timestamp than the gateway
- * allows, and so long ago that its run can be forgotten. For nearly every batch those times leave nothing to read.
+ * allows, and so long ago that its run can be forgotten. For nearly every batch those times leave nothing to read. Where they do, and the
+ * gateway cannot read all of it, the batch is refused.
  */
 final class ForgottenRuns {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -120,36 +124,63 @@ final class ForgottenRuns {
         return Math.clamp(droppedMillis, nowMillis - HandoverLog.SPARED_FOR.toMillis(), certainSinceMillis);
     }
 
-    /** For a producer that has no run in the partition. Fails if the log holds the batch's first record from that time. */
+    /** For a producer that has no run in the partition. Fails if the log holds the batch's first record from that time, or may have held it. */
     CompletableFuture<Void> requireNotLogged(
             Topic topic, TopicPartition partition, IncomingBatch batch, long arrivedAtMillis) {
         Content first = batch.contents().getFirst();
-        Long stampMillis = first.timestampMillis();
+        // A record without a timestamp may be as old as its producer.
+        long stampMillis = Objects.requireNonNullElse(first.timestampMillis(), 0L);
         long beganAtMillis = ProducerIds.beganAtMillis(batch.producerId());
         long untilMillis = forgottenUpToMillis(batch.producerId(), arrivedAtMillis);
-        if (stampMillis == null
-                || Math.max(stampMillis, beganAtMillis) > untilMillis
-                || !app.allows(topic, Right.READ)) {
+        if (Math.max(stampMillis, beganAtMillis) > untilMillis) {
             return DONE;
+        }
+        if (!app.allows(topic, Right.READ)) {
+            return cannotTell(app.name() + " may not read the topic");
         }
         long fromMillis = Math.max(
                 beganAtMillis - GatewayApp.CLOCKS_APART_MILLIS,
                 app.policy().timestampLead().firstCertifiedFor(stampMillis));
         long giveUpAtNanos = System.nanoTime() + QUORUM_WAIT.toNanos();
-        return offsetAt(partition, untilMillis, giveUpAtNanos)
-                .thenCompose(end -> offsetAt(partition, fromMillis, giveUpAtNanos)
-                        .thenCompose(start -> start >= end
-                                ? DONE
-                                : lanes.inTurn(partition, () -> new Search(first, end).from(partition, start))));
+        return patiently(() -> app.client().offsetAt(partition, untilMillis), giveUpAtNanos)
+                .thenCompose(end -> patiently(() -> app.client().offsetAt(partition, fromMillis), giveUpAtNanos)
+                        .thenCompose(start -> requireNoTrimSince(fromMillis, partition, giveUpAtNanos)
+                                .thenCompose(_ -> start >= end
+                                        ? DONE
+                                        : lanes.inTurn(
+                                                partition, () -> new Search(first, end).from(partition, start)))));
     }
 
-    private CompletableFuture<Long> offsetAt(TopicPartition partition, long millis, long giveUpAtNanos) {
-        return app.client()
-                .offsetAt(partition, millis)
+    /** It is asked after the offsets, so a later trim fails the search itself. */
+    private CompletableFuture<Void> requireNoTrimSince(long millis, TopicPartition partition, long giveUpAtNanos) {
+        return patiently(
+                        () -> app.client().spanOfOffsets(partition).thenApply(ForgottenRuns::confirmedStartOf),
+                        giveUpAtNanos)
+                .thenCompose(start -> start.nextOffset() > 0 && start.batch().timeMillis() >= millis
+                        ? cannotTell("the partition has trimmed what it logged at that time")
+                        : DONE);
+    }
+
+    private static Position confirmedStartOf(LogSpan span) {
+        if (span.possiblyStale()) {
+            throw new ClientException(Failure.UNAVAILABLE, "No quorum says how far the partition is trimmed.");
+        }
+        return span.start();
+    }
+
+    private static CompletableFuture<Void> cannotTell(String why) {
+        return CompletableFuture.failedFuture(
+                new UnknownServerException(
+                        "This producer and its batch are older than the gateway remembers, and " + why
+                                + ". So the batch was not sent, as an earlier try may have been logged. Restart the producer."));
+    }
+
+    private static <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> question, long giveUpAtNanos) {
+        return question.get()
                 .exceptionallyCompose(
                         error -> KafkaErrors.is(Failure.UNAVAILABLE, error) && System.nanoTime() - giveUpAtNanos < 0
                                 ? DONE.thenComposeAsync(
-                                        _ -> offsetAt(partition, millis, giveUpAtNanos),
+                                        _ -> patiently(question, giveUpAtNanos),
                                         CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS))
                                 : CompletableFuture.failedFuture(error));
     }

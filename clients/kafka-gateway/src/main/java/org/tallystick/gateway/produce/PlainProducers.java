@@ -1,6 +1,5 @@
 package org.tallystick.gateway.produce;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -16,7 +14,6 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
@@ -29,7 +26,7 @@ import org.tallystick.ledger.log.Limits;
  * <p>A batch that has timed out, or whose connection has closed, is not sent. It cannot be withdrawn from the client library, so it waits here until that needs it.
  *
  * <p>No batch is sent that may have been on its way when an earlier one for its partition was refused. Its connection is ended, and
- * the client then sends both again, in order. Java's client would not, so {@link RetryOrder} sorts what it sends again after an outage.
+ * the client then sends both again, in order. Java's client would not, so its batches wait through an outage and are not refused.
  *
  * <p>The producers' thread does all but {@link #connect} and {@link #publish}.
  */
@@ -39,14 +36,11 @@ final class PlainProducers {
 
     private static final int MAX_REFUSED_PARTITIONS = 1024;
 
-    private static final long TURN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
     /** What the batches of one connection share. */
     static final class Connection {
         private final StepQueue order;
         private final Runnable hangUp;
         private final Map<TopicPartition, Long> refusedAtNanos = new HashMap<>();
-        private final Map<TopicPartition, RetryOrder> retries = new HashMap<>();
         private boolean isEnded;
         private volatile boolean isClosed;
 
@@ -74,7 +68,6 @@ final class PlainProducers {
         final IncomingBatch batch;
         final CompletableFuture<List<Content>> allowed;
         final Deadline deadline;
-        final CompletableFuture<Long> answeredAtNanos;
         final CompletableFuture<List<Receipt>> receipts = new CompletableFuture<>();
 
         Pending(
@@ -82,30 +75,12 @@ final class PlainProducers {
                 TopicPartition partition,
                 IncomingBatch batch,
                 CompletableFuture<List<Content>> allowed,
-                Deadline deadline,
-                CompletableFuture<Long> answeredAtNanos) {
+                Deadline deadline) {
             this.from = from;
             this.partition = partition;
             this.batch = batch;
             this.allowed = allowed;
             this.deadline = deadline;
-            this.answeredAtNanos = answeredAtNanos;
-        }
-
-        RetryOrder.Try asTry() {
-            return new RetryOrder.Try(
-                    Arrays.hashCode(RecentBatches.checksumsOf(batch.contents())),
-                    deadline.beganAtNanos(),
-                    answeredAtNanos);
-        }
-
-        /** Whether its client will send it again on this connection, as it is, perhaps behind later ones. */
-        boolean comesBackAfter(Throwable refusal) {
-            return batch.sender() == ClientSoftware.JAVA
-                    && batch.refusal() == null
-                    && !deadline.isNever()
-                    && !isGivenUp()
-                    && KafkaErrors.asKafkas(refusal) instanceof NotEnoughReplicasException;
         }
 
         /** Its client has then sent it again, perhaps with later ones behind it. One that wants no answer may just have left. */
@@ -151,7 +126,6 @@ final class PlainProducers {
     /**
      * @param allowed gives the records to send, or fails if none must be
      * @param answered completes when the batch is answered, at its deadline if not before
-     * @param answeredAtNanos completes when that answer goes out
      */
     CompletableFuture<List<Receipt>> publish(
             Connection from,
@@ -159,51 +133,18 @@ final class PlainProducers {
             IncomingBatch batch,
             Deadline deadline,
             CompletableFuture<List<Content>> allowed,
-            CompletableFuture<?> answered,
-            CompletableFuture<Long> answeredAtNanos) {
-        var pending = new Pending(from, partition, batch, allowed, deadline, answeredAtNanos);
+            CompletableFuture<?> answered) {
+        var pending = new Pending(from, partition, batch, allowed, deadline);
         var _ = from.order.then(() -> allowed.whenCompleteAsync(
                 (_, error) -> {
                     if (error != null) {
-                        refuse(pending, error);
-                    } else if (from.retries.containsKey(partition)) {
-                        enqueueInTurn(pending, from.retries.get(partition), answered);
+                        fail(pending, error);
                     } else {
                         enqueue(pending, answered);
                     }
                 },
                 thread));
         return pending.receipts;
-    }
-
-    private static void refuse(Pending pending, Throwable error) {
-        Map<TopicPartition, RetryOrder> retries = pending.from.retries;
-        if (pending.comesBackAfter(error) && retries.size() <= MAX_REFUSED_PARTITIONS) {
-            retries.computeIfAbsent(pending.partition, _ -> new RetryOrder())
-                    .onRefused(pending.asTry(), System.nanoTime());
-            pending.receipts.completeExceptionally(error);
-        } else {
-            fail(pending, error);
-        }
-    }
-
-    private void enqueueInTurn(Pending pending, RetryOrder order, CompletableFuture<?> answered) {
-        var turn = new CompletableFuture<Void>();
-        var _ = turn.whenComplete((_, error) -> {
-            if (error == null) {
-                enqueue(pending, answered);
-            } else {
-                pending.receipts.completeExceptionally(error);
-            }
-        });
-        order.await(pending.asTry(), System.nanoTime(), turn);
-        if (order.isEmpty()) {
-            pending.from.retries.remove(pending.partition);
-        } else {
-            long waitNanos = Math.min(TURN_WAIT_NANOS, pending.deadline.leftNanos() / 2);
-            CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, thread)
-                    .execute(() -> turn.completeExceptionally(wouldOvertake()));
-        }
     }
 
     private void enqueue(Pending pending, CompletableFuture<?> answered) {

@@ -2,10 +2,7 @@ package org.tallystick.gateway.produce;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -26,7 +23,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseCollection;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -70,8 +66,7 @@ public final class ProduceHandler {
             Deadline deadline,
             MovedRetries.Request moves,
             WholeRequest whole,
-            List<CompletableFuture<?>> outcomes,
-            CompletableFuture<Long> answeredAtNanos) {}
+            List<CompletableFuture<?>> outcomes) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
@@ -86,6 +81,7 @@ public final class ProduceHandler {
     private final MovedKeys movedKeys;
     private final SecretReaders secretReaders;
     private final FirstKeys firstKeys;
+    private final MissingKeys missingKeys;
 
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread, Duration producerIdle) {
@@ -100,6 +96,7 @@ public final class ProduceHandler {
         this.movedKeys = new MovedKeys(producerIdle);
         this.secretReaders = new SecretReaders(app, claim);
         this.firstKeys = new FirstKeys(app, thread);
+        this.missingKeys = new MissingKeys(app.name());
     }
 
     public SecretReaders secretReaders() {
@@ -151,8 +148,6 @@ public final class ProduceHandler {
     public final class Connection {
         private final String user;
         private final BatchIntake intake;
-        private final Map<ApiMessage, CompletableFuture<Long>> unsent =
-                Collections.synchronizedMap(new IdentityHashMap<>());
         private final Inflow inflow;
         private final GroupWaits waits;
         private final ScheduledExecutorService itsThread;
@@ -199,8 +194,7 @@ public final class ProduceHandler {
                     Deadline.of(request, beganAtNanos),
                     movedRetries.begin(request.timeout()),
                     new WholeRequest(),
-                    new ArrayList<>(),
-                    new CompletableFuture<>());
+                    new ArrayList<>());
             CompletableFuture<List<TopicProduceResponse>> answers = Futures.forEach(
                     request.data().topicData(),
                     topic -> Futures.forEach(topic.partitionData(), part -> answer(topic.name(), part, call))
@@ -219,20 +213,8 @@ public final class ProduceHandler {
                     TimeUnit.NANOSECONDS);
             return taken.thenCompose(_ -> answers).thenApply(topics -> {
                 timeout.cancel(false);
-                ProduceResponseData response = responseOf(topics, call);
-                if (!call.deadline.isNever()) {
-                    unsent.put(response, call.answeredAtNanos);
-                }
-                return response;
+                return responseOf(topics, call);
             });
-        }
-
-        /** Call it as any answer goes out. */
-        public void onSent(ApiMessage answer) {
-            CompletableFuture<Long> awaited = unsent.remove(answer);
-            if (awaited != null) {
-                awaited.complete(System.nanoTime());
-            }
         }
 
         private CompletableFuture<PartitionProduceResponse> answer(String topic, PartitionProduceData part, Call call) {
@@ -286,8 +268,9 @@ public final class ProduceHandler {
             CompletableFuture<List<Receipt>> receipts = batch.isIdempotent()
                     ? publishOnce(partition, batch, allowed, call, answered)
                     : publishPlain(partition, batch, allowed, call, answered);
-            var _ = allowed.thenAccept(its -> firstKeys.onBatchFor(its, user, receipts));
-            return receipts.thenApply(logged -> {
+            CompletableFuture<Boolean> mayGetAKey =
+                    allowed.thenCompose(its -> firstKeys.onBatchFor(its, user, receipts));
+            return missingKeys.refuseWithoutAKey(topic, receipts, mayGetAKey).thenApply(logged -> {
                 quorumOf(allowed.resultNow(), index).onHeard();
                 return logged;
             });
@@ -309,8 +292,7 @@ public final class ProduceHandler {
                             call.deadline,
                             isCensored.thenApply(
                                     isSo -> isSo ? ConnectorTraces.leftOutOf(batch.contents()) : batch.contents()),
-                            answered,
-                            call.answeredAtNanos)
+                            answered)
                     .thenApply(logged -> {
                         if (isCensored.resultNow()) {
                             throw ConnectorTraces.loggedWithout();
@@ -342,7 +324,7 @@ public final class ProduceHandler {
 
     /**
      * A batch that was under way when the app lost its right may still be logged, so its outcome is unknown. Only a batch that
-     * {@link GatewayApp#partition} stops is refused for good.
+     * {@link GatewayApp#partition} or {@link MissingKeys} stops is refused for good.
      *
      * <p>The last writes of a gateway that is stopping after a loss put producers in doubt. It leaves that final error to the next gateway,
      * and says why it stops, as it does just before those writes and just after them.
@@ -385,13 +367,15 @@ public final class ProduceHandler {
                         .thenApply(_ -> its));
     }
 
-    /** P2: Kafka's Java client sends refused batches again in reverse. So those that no numbers keep in order get all of their time. */
+    /**
+     * P2: Kafka's Java client sends refused batches again in reverse. So those that no numbers keep in order get all of their time. That holds up
+     * no other group, for which this client is shown another broker.
+     */
     private CompletableFuture<Void> awaitQuorum(int group, IncomingBatch batch, Deadline deadline, GroupWaits waits) {
         QuorumCheck quorum = app.quorumOf(group, thread);
-        CompletableFuture<Void> confirmed = batch.sender() == ClientSoftware.JAVA && !batch.isIdempotent()
+        return batch.sender() == ClientSoftware.JAVA && !batch.isIdempotent()
                 ? quorum.confirmUnless(deadline::hasPassed)
-                : quorum.confirm();
-        return waits.unlessSilent(group, confirmed, QuorumCheck::notSent);
+                : waits.unlessSilent(group, quorum.confirm(), QuorumCheck::notSent);
     }
 
     private CompletableFuture<Void> preparePlain(TopicPartition partition, int group, Deadline deadline) {

@@ -609,8 +609,10 @@ final class ProducerState {
             return CompletableFuture.completedFuture(receipts);
         }
         return receipts.thenCompose(head -> sendFrom(position, batch, index)
-                .thenApply(rest -> rest.thenApply(
-                        tail -> Stream.concat(head.stream(), tail.stream()).toList())));
+                .thenApply(rest -> rest.exceptionallyCompose(
+                                error -> CompletableFuture.failedFuture(MissingKeys.behindLoggedRecords(error)))
+                        .thenApply(tail ->
+                                Stream.concat(head.stream(), tail.stream()).toList())));
     }
 
     private @Nullable SequenceRun runAt(long position) {
@@ -834,7 +836,7 @@ final class ProducerState {
                 : firstSeen().isCertain()
                         && batch.firstSequence() == firstSeen().get();
         boolean isUnsent = KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException;
-        if (hasLostRecords && (!isUnsent || batch.sender() == ClientSoftware.OTHER)) {
+        if (hasLostRecords && (!isUnsent || batch.sender().stopsAtAGap())) {
             throw new UnknownServerException(
                     "A recovery has lost acknowledged records before this batch, so it cannot follow them."
                             + " `tally recover list` shows what was lost. If this error persists, restart the producer.");

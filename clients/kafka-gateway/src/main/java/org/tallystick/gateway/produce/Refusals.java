@@ -7,7 +7,6 @@ import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /**
@@ -56,7 +55,7 @@ final class Refusals {
      */
     private <T> CompletableFuture<T> putOffBehindAFailure(IncomingBatch batch, CompletableFuture<T> outcome) {
         Arrival before = last;
-        if (batch.sender() != ClientSoftware.OTHER
+        if (!batch.sender().mayRenumberBehindAFailure()
                 || before == null
                 || before.epoch != batch.epoch()
                 || (batch.firstSequence() - before.sequence) << 1 <= 0) {

@@ -3,10 +3,12 @@ package org.tallystick.gateway.wire;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 
 /** The requests that the gateway takes. A client that needs another learns so from ApiVersions, and fails at once. */
 public final class Apis {
@@ -29,7 +31,7 @@ public final class Apis {
             Map.entry(ApiKeys.DELETE_GROUPS, 2),
             Map.entry(ApiKeys.SASL_HANDSHAKE, 1),
             Map.entry(ApiKeys.SASL_AUTHENTICATE, 2),
-            Map.entry(ApiKeys.API_VERSIONS, 4),
+            Map.entry(ApiKeys.API_VERSIONS, 5),
             Map.entry(ApiKeys.CREATE_TOPICS, 7),
             Map.entry(ApiKeys.DELETE_TOPICS, 5),
             Map.entry(ApiKeys.CREATE_PARTITIONS, 3),
@@ -54,12 +56,22 @@ public final class Apis {
 
     static ApiVersionsResponseData versions() {
         var answer = new ApiVersionsResponseData();
-        // Older librdkafka compresses only if Produce starts at 0, so Kafka's own brokers claim that too.
-        NEWEST.forEach((api, newest) -> answer.apiKeys()
-                .add(new ApiVersion()
-                        .setApiKey(api.id)
-                        .setMinVersion(api == ApiKeys.PRODUCE ? 0 : api.oldestVersion())
-                        .setMaxVersion(newest.shortValue())));
+        NEWEST.keySet().forEach(api -> answer.apiKeys().add(rangeOf(api)));
         return answer;
+    }
+
+    /** P8: it lists only the handshake, as Kafka's does. Given the whole list, franz-go would not ask again, and so never give its name. */
+    static ApiVersionsResponseData unsupportedHandshake() {
+        var answer = new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+        answer.apiKeys().add(rangeOf(ApiKeys.API_VERSIONS));
+        return answer;
+    }
+
+    /** Older librdkafka compresses only if Produce starts at 0, so Kafka's own brokers claim that too. */
+    private static ApiVersion rangeOf(ApiKeys api) {
+        return new ApiVersion()
+                .setApiKey(api.id)
+                .setMinVersion(api == ApiKeys.PRODUCE ? 0 : api.oldestVersion())
+                .setMaxVersion(Objects.requireNonNull(NEWEST.get(api)).shortValue());
     }
 }

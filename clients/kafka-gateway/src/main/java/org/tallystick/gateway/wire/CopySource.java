@@ -10,7 +10,7 @@ public enum CopySource {
     PLAIN_TOPIC,
     ENCRYPTED_TOPIC,
 
-    /** It has been fetched and has neither mark. Most plain records are so, and so is any whose mark has been dropped. */
+    /** It has been fetched and has neither mark. It may have been either, as its mark has been dropped. */
     SOME_TOPIC,
     UNKNOWN;
 

@@ -12,7 +12,8 @@ import org.tallystick.ledger.governance.Topic;
 
 /**
  * A connection's answers go out in order, so one that waits for a group of nodes which is down would hold up those about other groups.
- * Once a connection has used two groups, such a wait ends early, with an error that its client retries. Thread-safe.
+ * Once a connection has used two groups, such a wait ends early, with an error that its client retries. Java's client has a connection
+ * for each group instead. Thread-safe.
  */
 public final class GroupWaits {
     private static final long LOOK_MILLIS = 250;

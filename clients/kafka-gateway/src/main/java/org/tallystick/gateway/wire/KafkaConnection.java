@@ -289,8 +289,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         if (header.apiKey() == ApiKeys.API_VERSIONS && !Apis.takes(ApiKeys.API_VERSIONS, header.apiVersion())) {
             // Said in the oldest version, which is how a newer client finds one that both speak.
             var oldest = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, "", header.correlationId());
-            expect(new OpenRequest(oldest, bytes, true)).answer =
-                    Apis.versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+            expect(new OpenRequest(oldest, bytes, true)).answer = Apis.unsupportedHandshake();
             return true;
         }
         if (!Apis.takes(header.apiKey(), header.apiVersion())) {
@@ -378,7 +377,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         return switch (request) {
             case ApiVersionsRequest versions -> {
                 hasAskedForVersions = true;
-                software = ClientSoftware.named(versions.data().clientSoftwareName());
+                software = ClientSoftware.named(
+                        versions.data().clientSoftwareName(), versions.data().clientSoftwareVersion());
                 yield CompletableFuture.completedFuture(
                         profile != null && sessions.isStranded(profile) ? turnAway(versions) : Apis.versions());
             }

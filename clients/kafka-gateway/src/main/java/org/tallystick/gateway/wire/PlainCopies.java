@@ -19,7 +19,7 @@ import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 
 /**
- * Keeps Kafka's frameworks from copying encrypted records into plain topics of their own, which every member stores. Such a topic is
+ * Keeps Kafka's apps from copying encrypted records into plain topics, which every member stores. A framework's own topic is
  * plain if it was made before its app could read an encrypted one.
  */
 public final class PlainCopies {
@@ -90,10 +90,11 @@ public final class PlainCopies {
     }
 
     /**
-     * A record may bear the headers of earlier failures, or a rival's. So those count only as far as its source leaves it open.
+     * The mark with which a gateway has served a record decides, whoever copies it. Only a copy that has lost its mark is judged by what
+     * frameworks are known to call their dead letters, since a record may bear the headers of earlier failures, or a rival's.
      *
      * @param sources one for each record
-     * @throws PolicyViolationException if the topic is plain, and one of them may be a framework's copy of an encrypted record
+     * @throws PolicyViolationException if the topic is plain, and one of them may be a copy of an encrypted record
      */
     public static void requireNoneIn(
             List<Content> records, List<CopySource> sources, Topic topic, String clientId, GatewayApp app) {
@@ -107,7 +108,7 @@ public final class PlainCopies {
             List<String> origins = originsOf(records.get(i));
             boolean isSecret = switch (sources.get(i)) {
                 case PLAIN_TOPIC -> false;
-                case ENCRYPTED_TOPIC -> isOfConnect || isDerivedFromASecret || isAnySecret(origins, app);
+                case ENCRYPTED_TOPIC -> true;
                 case SOME_TOPIC -> isDerivedFromASecret || isAnySecret(origins, app);
                 case UNKNOWN ->
                     isDerivedFromASecret
@@ -118,11 +119,6 @@ public final class PlainCopies {
                 throw refusalOf(topic);
             }
         }
-    }
-
-    /** If so, a copy of it is told from a dead letter of that origin only by {@link VerifiedHeaders#PLAIN}. */
-    public static boolean namesAnOrigin(Content record) {
-        return !originsOf(record).isEmpty();
     }
 
     private static List<String> originsOf(Content record) {

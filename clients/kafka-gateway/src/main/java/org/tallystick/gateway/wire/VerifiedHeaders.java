@@ -29,7 +29,7 @@ public final class VerifiedHeaders {
     /** The gateway has opened the record, which is of an encrypted topic. */
     public static final String DECRYPTED = PREFIX + "decrypted";
 
-    /** The record is of a plain topic, though one of its own headers names an origin, which may be an encrypted one. */
+    /** The record is of a plain topic, so it may be copied into any other, whatever its own headers say of its origin. */
     public static final String PLAIN = PREFIX + "plain";
 
     /** A record's own timestamp, if that is beyond the {@link TimestampLead} and the certified time is shown in its place. */

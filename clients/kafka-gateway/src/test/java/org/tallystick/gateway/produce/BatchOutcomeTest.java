@@ -40,4 +40,12 @@ class BatchOutcomeTest {
         assertThat(Errors.forCode(KafkaErrors.codeOf(new ClientException(Failure.RECEIPT_EXPIRED, ""))))
                 .isEqualTo(Errors.REQUEST_TIMED_OUT);
     }
+
+    @Test
+    void aBatchLacksItsKeyOnlyIfNoneOfItIsLogged() {
+        assertThat(outcomeOf(Failure.NO_KEY, Failure.NO_KEY).error())
+                .matches(error -> KafkaErrors.is(Failure.NO_KEY, error));
+        assertThat(outcomeOf(Failure.RECEIPT_EXPIRED, Failure.NO_KEY).error())
+                .matches(error -> KafkaErrors.is(Failure.OUTCOME_UNKNOWN, error));
+    }
 }

@@ -128,8 +128,7 @@ class PlainProducersTest {
                         new IncomingBatch(-1, (short) -1, -1, List.of(content), bytes),
                         new Deadline(System.nanoTime(), timeout.toNanos()),
                         allowed.thenApply(_ -> List.of(content)),
-                        answered,
-                        new CompletableFuture<>())
+                        answered)
                 .isCompletedExceptionally();
     }
 }

@@ -128,8 +128,12 @@ class KafkaClientsTest {
                 gatewayRig.exchange.roster().memberName(0) + "/kafka-app",
                 gatewayRig.exchange.roster().memberName(3) + "/payments");
         List<String> expected = log.stream()
-                .map(message -> "own=1,tallystick.publisher=%s,tallystick.time=%d,tallystick.chain-hash=%s"
-                        .formatted(publishers.get((int) message.offset()), message.timeMillis(), message.chainHash()))
+                .map(message ->
+                        "own=1,tallystick.plain=true,tallystick.publisher=%s,tallystick.time=%d,tallystick.chain-hash=%s"
+                                .formatted(
+                                        publishers.get((int) message.offset()),
+                                        message.timeMillis(),
+                                        message.chainHash()))
                 .toList();
         try (var consumer = gatewayRig.consumer(FROM_START)) {
             consumer.assign(List.of(first(topic)));
@@ -156,7 +160,8 @@ class KafkaClientsTest {
                         .finish()
                         .succeeded()
                         .out())
-                .isEqualTo("tallystick.signed=true," + expected.getLast().substring("own=1,".length()));
+                .isEqualTo("tallystick.signed=true,"
+                        + expected.getLast().substring("own=1,tallystick.plain=true,".length()));
     }
 
     @Test
@@ -200,6 +205,7 @@ class KafkaClientsTest {
                         .containsExactly(
                                 new RecordHeader("trace", new byte[] {7}),
                                 new RecordHeader("empty", (byte[]) null),
+                                header("tallystick.plain", true),
                                 header(
                                         "tallystick.publisher",
                                         gatewayRig.exchange.roster().memberName(0) + "/kafka-app"),

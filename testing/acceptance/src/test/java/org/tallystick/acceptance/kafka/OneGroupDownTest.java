@@ -1,7 +1,6 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -47,7 +46,7 @@ import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
 
-/** A client's one connection carries the partitions of two groups of nodes, and one of those stops. The delays are printed. */
+/** A client uses the partitions of two groups of nodes, and one of those stops. The delays are printed. */
 @Tag("slow")
 @Timeout(200)
 class OneGroupDownTest {
@@ -116,7 +115,7 @@ class OneGroupDownTest {
         }
     }
 
-    /** Kafka's Java client sends refused batches again in reverse. Records for the healthy group compete with them for its five requests. */
+    /** Kafka's Java client sends refused batches again in reverse. Records for the healthy group must go on meanwhile. */
     @ParameterizedTest
     @ValueSource(ints = {2, 600_000})
     void aProducerWithoutIdempotenceKeepsItsOrderInTheGroupThatWasDown(int healthyGapMillis, @TempDir Path path)
@@ -161,7 +160,7 @@ class OneGroupDownTest {
     }
 
     @Test
-    void aProducerThatRetriesNothingGoesOnAsSoonAsTheGroupIsBack(@TempDir Path path) throws Exception {
+    void aProducerThatRetriesNothingLosesNoRecordToAnOutageWithinItsTimeout(@TempDir Path path) throws Exception {
         ExchangeFolder folder = Founding.onLoopback(path, 4, 2);
         try (var exchange = new LocalExchange(folder, NodeInThisJvm::new)) {
             exchange.startAll();
@@ -179,12 +178,20 @@ class OneGroupDownTest {
                 hasty.send(new ProducerRecord<>(TOPIC, 1 - down, null, "before"))
                         .get();
                 List<LocalNode> stopped = kill(exchange, topic.groupOf(down));
-                assertThatThrownBy(hasty.send(record)::get).hasMessageContaining("Too few members");
-                Thread.sleep(1_000);
+                var heldBack = hasty.send(record);
+                // By then the gateway refuses the batches that it does not keep.
+                Thread.sleep(6_000);
+                assertThat(hasty.send(new ProducerRecord<>(TOPIC, 1 - down, null, "meanwhile")))
+                        .succeedsWithin(GatewayRig.PATIENCE);
+                assertThat(heldBack).isNotDone();
                 stopped.forEach(LocalNode::start);
                 patient.send(record).get();
 
+                assertThat(heldBack).succeedsWithin(GatewayRig.PATIENCE);
                 assertThat(hasty.send(record)).succeedsWithin(GatewayRig.PATIENCE);
+                assertThat(GatewayRig.log(client, TOPIC))
+                        .map(Message::text)
+                        .containsExactlyInAnyOrder("before", "meanwhile", "pay", "pay", "pay");
             }
         }
     }

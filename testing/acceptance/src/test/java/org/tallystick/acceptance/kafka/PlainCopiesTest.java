@@ -153,11 +153,26 @@ class PlainCopiesTest {
     }
 
     @Test
-    @KnownBug("GW-1901")
     void aPlainRecordsDeadLetterIsTakenWhateverItsTopicIsCalled() {
-        var letter = copyOf(fetchedFrom("more-notes", false), "secrets-dlt", "more-notes");
+        rig.client.createTopic("secrets.DLT", 1).join();
+        var letter = copyOf(fetchedFrom("more-notes", false), "secrets.DLT", "more-notes");
 
         assertThatCode(() -> send(letter, OF_CONNECT)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aCopyOfAnEncryptedRecordIsRefusedWhoeverMakesIt() throws Exception {
+        rig.client.createTopic("dead-letter-topic-in", 1).join();
+        rig.client.createTopic(new CreateTopic("sealed-letters", 1).encrypted()).join();
+        ConsumerRecord<String, String> secret = fetchedFrom("fourth-secrets", true);
+
+        assertThatItIsRefused(copyOf(secret, "dead-letter-topic-in"));
+        assertThat(rig.log("dead-letter-topic-in")).isEmpty();
+
+        send(copyOf(secret, "sealed-letters"));
+        var cleared = copyOf(secret, "dead-letter-topic-in");
+        cleared.headers().remove("tallystick.decrypted");
+        send(cleared);
     }
 
     @Test

@@ -1,12 +1,14 @@
 package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.promises.RawCommands;
@@ -84,6 +86,37 @@ class TopicWithoutAKeyTest {
                     .awaitOutput("ready:")) {
                 assertThatOnlyOneGetsAKey(rig, port, usual, List.of(settings));
             }
+        }
+    }
+
+    @Test
+    void aGatewayThatCannotGetTheKeyRefusesEachBatchAndSaysWhy(@TempDir Path folder) throws IOException {
+        try (var rig = GatewayRig.withNodesInThisJvm(folder)) {
+            rig.announceKey();
+            String own = rig.exchange.roster().memberName(0);
+            String secrets = own + ".secrets";
+            rig.client.createTopic(new CreateTopic(secrets, 1).encrypted()).join();
+            rig.tally("credential issue keyless --no-member-secret --out keyless.profile --authority exchange/" + own
+                            + "/authority.key --roster " + rig.exchange.folder().rosterFile())
+                    .finish()
+                    .succeeded();
+            int port = GatewayRig.freePort();
+
+            try (var gateway = rig.startGateway(port, folder.resolve("keyless.profile"), "")
+                    .awaitOutput("ready:")) {
+                for (boolean isIdempotent : List.of(false, true)) {
+                    try (var producer = rig.producer(
+                            "bootstrap.servers=127.0.0.1:" + port, "enable.idempotence=" + isIdempotent, "retries=1")) {
+                        assertThatThrownBy(() -> producer.send(new ProducerRecord<>(secrets, "pay"))
+                                        .get())
+                                .hasCauseInstanceOf(TopicAuthorizationException.class);
+                        assertThat(producer.send(new ProducerRecord<>(rig.topic(1), "plain")))
+                                .succeedsWithin(GatewayRig.PATIENCE);
+                    }
+                }
+                gateway.awaitOutput(secrets);
+            }
+            assertThat(rig.log(secrets)).isEmpty();
         }
     }
 

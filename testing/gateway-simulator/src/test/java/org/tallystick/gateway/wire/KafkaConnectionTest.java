@@ -2,6 +2,7 @@ package org.tallystick.gateway.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
@@ -14,13 +15,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Utils;
@@ -146,6 +152,47 @@ class KafkaConnectionTest implements RequestHandler.Source, RequestHandler {
 
         failABatchWithoutAcks(Errors.TOPIC_AUTHORIZATION_FAILED);
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    /** franz-go asks again, and so gives its name, only after such an answer. */
+    @Test
+    void aHandshakeOfALaterVersionIsToldOnlyWhichHandshakesAreTaken() {
+        send(ApiKeys.API_VERSIONS, 6, ByteBuffer.allocate(8));
+
+        ApiVersionsResponseData answer = answerToTheHandshake(0);
+
+        assertThat(answer.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+        assertThat(answer.apiKeys())
+                .containsExactly(
+                        new ApiVersion().setApiKey(ApiKeys.API_VERSIONS.id).setMaxVersion((short) 5));
+    }
+
+    @Test
+    void aHandshakeOfVersionFiveIsTaken() {
+        var handshake =
+                new ApiVersionsRequestData().setClientSoftwareName("kgo").setClientSoftwareVersion("1");
+        ByteBuffer body = MessageUtil.toByteBufferAccessor(handshake, (short) 5).buffer();
+        // The header of this version ends with its count of tagged fields.
+        send(
+                ApiKeys.API_VERSIONS,
+                5,
+                ByteBuffer.allocate(1 + body.remaining())
+                        .put((byte) 0)
+                        .put(body)
+                        .flip());
+
+        ApiVersionsResponseData answer = answerToTheHandshake(5);
+
+        assertThat(answer.errorCode()).isZero();
+        assertThat(answer.apiKeys()).hasSameSizeAs(Apis.all());
+    }
+
+    private ApiVersionsResponseData answerToTheHandshake(int version) {
+        channel.runPendingTasks();
+        ByteBuf length = channel.readOutbound();
+        ByteBuffer answer = channel.<ByteBuf>readOutbound().nioBuffer();
+        assertThat(answer.remaining()).isEqualTo(length.readInt());
+        return new ApiVersionsResponseData(new ByteBufferAccessor(answer.position(Integer.BYTES)), (short) version);
     }
 
     private void failABatchWithoutAcks(Errors error) {
