@@ -37,7 +37,7 @@ import org.tallystick.ledger.log.Records;
  *
  * <p>kafkajs deals records without a key out in turn, and deals again at each try. So before such records are sent, one of the
  * {@link Marks} says where they go. While it is there, the same records are taken only in the same places, and their sequence
- * numbers then tell a retry from a new request. Elsewhere they must be sent again, and {@link PartitionOrder} brings them there.
+ * numbers then tell a retry from a new request. Elsewhere they must be sent again, and {@link ListingOrder} brings them there.
  *
  * <p>An app may well send the same records twice. So the mark goes at the connection's next request, unless something shows that the answer
  * was lost: it asked for a retry, it came too late, or the next request overtakes it or has its numbers. A pause shows nothing.
@@ -269,7 +269,7 @@ public final class MovedRetries {
     private final long maxRefusedMillis;
     private final LongSupplier clockMillis;
     private final StepQueue order;
-    private final PartitionOrder partitionOrder = new PartitionOrder();
+    private final ListingOrder partitionOrder = new ListingOrder();
     private final AbandonedNumbers abandonedNumbers = new AbandonedNumbers();
     private final TurnedLists turnedLists;
     private final AskingProducers askingProducers;
@@ -316,7 +316,7 @@ public final class MovedRetries {
         this.order = new StepQueue(thread);
     }
 
-    public PartitionOrder partitionOrder() {
+    public ListingOrder partitionOrder() {
         return partitionOrder;
     }
 

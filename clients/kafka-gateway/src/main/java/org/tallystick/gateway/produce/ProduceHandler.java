@@ -169,7 +169,7 @@ public final class ProduceHandler {
             this.order = new StepQueue(itsThread);
         }
 
-        public PartitionOrder partitionOrder() {
+        public ListingOrder partitionOrder() {
             return movedRetries.partitionOrder();
         }
 

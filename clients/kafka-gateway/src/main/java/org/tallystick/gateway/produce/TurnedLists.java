@@ -11,7 +11,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.Records;
 
 /**
- * P2: keeps out records with keys that were placed while their producer held a list of partitions that {@link PartitionOrder} had turned.
+ * P2: keeps out records with keys that were placed while their producer held a list of partitions that {@link ListingOrder} had turned.
  * A partitioner of the app's own may pick a key's partition by its position in that list.
  *
  * <p>One of the {@link Marks} says that a producer may hold such a list, since it takes that along to its next connection or gateway.

@@ -15,7 +15,7 @@ import org.tallystick.ledger.governance.Topic;
  * <p>kafkajs deals records without a key out in that order, and asks for it again after a refusal. So turning the list brings its next
  * try to the partitions of its first. That only saves tries: {@link MovedRetries} checks where the records come all the same.
  */
-public final class PartitionOrder {
+public final class ListingOrder {
     /** For the next answer only. The one after it lists the partitions from 0 again. */
     private final Map<String, Integer> wantedTurns = new HashMap<>();
 
@@ -27,7 +27,7 @@ public final class PartitionOrder {
     private final Map<String, Integer> toldCounts = new HashMap<>();
     private long listings;
 
-    PartitionOrder() {}
+    ListingOrder() {}
 
     /** How often a topic has been described to the client. */
     synchronized long listings() {
