@@ -374,6 +374,11 @@ public final class GroupPositions {
         return client.recoveredRegisters.mayHaveLostWrites();
     }
 
+    /** A number that rises with each recovery which may have lost such positions. It is 0 before the first. */
+    public static CompletableFuture<Long> recoveriesOfRegisters(TallyClient client) {
+        return client.recoveredRegisters.count();
+    }
+
     /** Unlike a loss in the gateway's table, that is certainly this group's. */
     boolean hasLostNativeSaves(long nowMillis) {
         return isRecent(saved.lostAtMillis(), nowMillis);

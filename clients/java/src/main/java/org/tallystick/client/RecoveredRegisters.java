@@ -17,6 +17,8 @@ import org.tallystick.ledger.log.Retention;
  * <p>A recovery counts until its plan has been in the governance log for as long as positions last. Thread-safe.
  */
 final class RecoveredRegisters {
+    private static final int BITS_FOR_A_TOPICS_RECOVERIES = 20;
+
     private record Recovery(int group, int number) {}
 
     private final TallyClient client;
@@ -27,31 +29,49 @@ final class RecoveredRegisters {
     }
 
     CompletableFuture<Boolean> mayHaveLostWrites() {
-        return client.knownTopic(
-                        Register.topicOf(client.roster().memberName(client.app().member())))
+        return registers()
                 .thenCompose(this::mayHaveLostWritesIn)
                 .exceptionallyCompose(error ->
                         Register.isMissing(error) ? mayHaveLostTheirTopic() : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<Topic> registers() {
+        return client.knownTopic(
+                Register.topicOf(client.roster().memberName(client.app().member())));
+    }
+
+    /** A topic that has been created after a recovery has higher IDs than any that it lost. */
+    CompletableFuture<Long> count() {
+        return registers().thenCompose(registers -> {
+            long id = registers.firstPartition() > Catalog.LAST_ID_BEFORE_ANY_RECOVERY ? registers.firstPartition() : 0;
+            CompletableFuture<Long> sum = CompletableFuture.completedFuture(id << BITS_FOR_A_TOPICS_RECOVERIES);
+            for (int index = 0; index < registers.groups().size(); index++) {
+                sum = lastOf(registers, index).thenCombine(sum, (last, others) -> others + last.number);
+            }
+            return sum;
+        });
+    }
+
+    /** The groups take the partitions in turn. */
+    private CompletableFuture<Recovery> lastOf(Topic registers, int index) {
+        return client.lastRecoveryOf(new TopicPartition(registers.name(), index))
+                .thenApply(last -> {
+                    if (last.possiblyStale()) {
+                        throw new ClientException(
+                                Failure.UNAVAILABLE,
+                                "Too few members answered to show that no recovery has lost the saved positions."
+                                        + " Check their status, then try again.");
+                    }
+                    return new Recovery(registers.groupOf(index), last.value());
+                });
     }
 
     private CompletableFuture<Boolean> mayHaveLostWritesIn(Topic registers) {
         CompletableFuture<Boolean> any = registers.firstPartition() > Catalog.LAST_ID_BEFORE_ANY_RECOVERY
                 ? mayHaveLostTheirTopic()
                 : CompletableFuture.completedFuture(false);
-        // The groups take the partitions in turn.
         for (int index = 0; index < registers.groups().size(); index++) {
-            int group = registers.groupOf(index);
-            any = client.lastRecoveryOf(new TopicPartition(registers.name(), index))
-                    .thenCompose(last -> {
-                        if (last.possiblyStale()) {
-                            throw new ClientException(
-                                    Failure.UNAVAILABLE,
-                                    "Too few members answered to show that no recovery has lost the saved positions."
-                                            + " Check their status, then try again.");
-                        }
-                        return isRecent(new Recovery(group, last.value()));
-                    })
-                    .thenCombine(any, Boolean::logicalOr);
+            any = lastOf(registers, index).thenCompose(this::isRecent).thenCombine(any, Boolean::logicalOr);
         }
         return any;
     }

@@ -80,9 +80,14 @@ public record TableNote(Kind kind, String group, String topic, String part) {
         return new TableNote(Kind.RUN, group, topic, "@" + groupOfNodes);
     }
 
-    /** Its number is one more than the offset at which the group has begun. */
+    /** Its number is one more than the end that the group has looked up as it began. */
     public static TableNote ofRunFrom(String group, TopicPartition partition) {
         return new TableNote(Kind.RUN, group, partition.topic(), "#" + partition.partition());
+    }
+
+    /** The member whose ID has that hash has been seen to begin at an end. While it is in the group, the run's starts hold. */
+    public static TableNote ofMemberFromTheEnd(String group, long member) {
+        return new TableNote(Kind.RUN, group, "", "=" + member);
     }
 
     /** The group's present run has begun at a record of the topic, and not at its end. */

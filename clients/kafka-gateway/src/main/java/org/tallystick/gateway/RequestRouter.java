@@ -46,6 +46,7 @@ import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.ClientName;
 import org.tallystick.gateway.groups.FirstReads;
 import org.tallystick.gateway.groups.GroupCoordinator;
+import org.tallystick.gateway.groups.ReadingConnection;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
@@ -90,6 +91,7 @@ final class RequestRouter implements RequestHandler {
     private final MemoryShare memory;
     private final ProduceHandler.Connection producing;
     private final GroupWaits waits;
+    private final GroupOfAConnection group;
     private boolean hasAnswered;
     private boolean endsAtItsNextQuestion;
     private boolean hasJoined;
@@ -116,6 +118,7 @@ final class RequestRouter implements RequestHandler {
         this.clientHost = clientHost;
         this.connection = connection;
         this.memory = memory;
+        this.group = new GroupOfAConnection(connection.number());
         this.waits = new GroupWaits(shared.app, thread);
         this.producing = shared.produce.connect(memory, thread, inflow, waits);
         this.offsetsHandler = new ListOffsetsHandler(shared.app, memory, thread, waits);
@@ -128,6 +131,7 @@ final class RequestRouter implements RequestHandler {
         if (request instanceof FindCoordinatorRequest find) {
             // P8: this is answered in every state, because a kafkajs consumer stops for good if it is not.
             wasTurnedAway.set(false);
+            noteGroupOf(find, software);
             return clusterFor(software, request).thenApply(shown -> shown.coordinator(find));
         }
         ServedElsewhereException end = shared.claim.lost().getNow(null);
@@ -135,11 +139,13 @@ final class RequestRouter implements RequestHandler {
             // That closes the connection, and the client looks for another gateway.
             throw end;
         }
+        group.onOtherRequest(request);
         hasJoined |= header.apiKey() == ApiKeys.JOIN_GROUP;
         GatewayApp app = shared.app;
         boolean standsBy = shared.claim.standsBy();
         String clientId = Objects.requireNonNullElse(header.clientId(), "");
         var client = new ClientName(clientHost, clientId);
+        ReadingConnection reading = group.asAReader(software, hasJoined);
         FirstReads firstReads = shared.coordinator.firstReads();
         return switch (request) {
             case ProduceRequest produce when relay != null && produce.acks() == 0 -> relay.pass(header, produce);
@@ -163,18 +169,20 @@ final class RequestRouter implements RequestHandler {
             when PlainCopies.wouldBeMadeBy(offsets, clientId, app) ->
                 CompletableFuture.failedFuture(Errors.GROUP_AUTHORIZATION_FAILED.exception());
             case FetchRequest fetch ->
-                fetchHandler
-                        .answer(fetch, software)
-                        .thenApply(shared.coordinator::noteServed)
-                        .thenCompose(answer -> shared.produce.secretReaders().note(answer, clientId))
-                        .thenCombine(
-                                firstReads.onFetch(client, connection.number(), software, fetch.data()),
-                                (answer, _) -> answer);
+                firstReads.onFetch(
+                        client,
+                        reading,
+                        fetch.data(),
+                        () -> fetchHandler
+                                .answer(fetch, software)
+                                .thenApply(shared.coordinator::noteServed)
+                                .thenCompose(
+                                        answer -> shared.produce.secretReaders().note(answer, clientId)));
             case OffsetsForLeaderEpochRequest epochs -> LeaderEpochs.answer(app, waits, thread, epochs);
             case ListOffsetsRequest offsets ->
                 offsetsHandler
                         .answer(offsets, software)
-                        .thenCompose(answer -> firstReads.onLookedUp(client, connection.number(), offsets, answer));
+                        .thenCompose(answer -> firstReads.onLookedUp(reading, offsets, answer));
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> describeTopics(metadata, software);
             case DescribeClusterRequest _ -> clusterFor(software, request).thenApply(shown -> shown.describe(app));
@@ -206,9 +214,26 @@ final class RequestRouter implements RequestHandler {
                                         connection,
                                         software,
                                         hasAnswered || software != ClientSoftware.UNNAMED,
-                                        hasJoined))
+                                        hasJoined,
+                                        hasJoined && group.isNamed()))
                         .whenComplete((_, error) -> hangUpIfMisdirected(software, error));
         };
+    }
+
+    /** A standby hangs up on a client that keeps asking here, so that its next question goes on the connection on which it reads. */
+    private void noteGroupOf(FindCoordinatorRequest find, ClientSoftware software) {
+        group.onQuestion(find);
+        ReadingConnection reading = group.asAReader(software, hasJoined);
+        if (reading == null) {
+            return;
+        }
+        if (shared.claim.standsBy()) {
+            if (shared.claim.knowsItsHolder() && group.isReferredTooOften()) {
+                inflow.hangUp();
+            }
+        } else if (!shared.app.isSeveralBrokersTo(software) || group.isItsClientsOnlyOne()) {
+            shared.coordinator.firstReads().onNamed(reading);
+        }
     }
 
     @Override
@@ -222,9 +247,12 @@ final class RequestRouter implements RequestHandler {
             inflow.hangUp();
         }
         GatewayApp app = shared.app;
+        // A consumer is to read on the connection on which it names its group.
+        boolean isOneBroker = group.isNamed();
         return app.topics()
                 .confirm()
                 .thenCompose(isConfirmed -> clusterFor(software, request)
+                        .thenApply(shown -> isOneBroker ? shown.withOneBrokerEach() : shown)
                         .thenCompose(shown -> mayCount(isConfirmed, shown, request)
                                 .thenCompose(mayCount -> mayCount
                                         ? withCounts(shown, request, isConfirmed)
@@ -233,6 +261,8 @@ final class RequestRouter implements RequestHandler {
                     if (error != null && request.isAllTopics()) {
                         // Such an answer has no place for an error, and would say that there are no topics.
                         connection.close().run();
+                    } else if (error == null && isOneBroker) {
+                        thread.execute(group::onShownOneBroker);
                     }
                 });
     }

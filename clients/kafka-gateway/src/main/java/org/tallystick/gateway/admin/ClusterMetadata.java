@@ -98,6 +98,10 @@ public record ClusterMetadata(Node leader, List<Node> brokers, boolean partsGrou
         return new Node(id, gateway.host(), gateway.port());
     }
 
+    public ClusterMetadata withOneBrokerEach() {
+        return new ClusterMetadata(leader, brokers, false, hasEpochs);
+    }
+
     private static int idFor(Node gateway, int group) {
         return Math.floorMod(gateway.id() + group * IDS_BETWEEN_GROUPS, BROKER_IDS);
     }

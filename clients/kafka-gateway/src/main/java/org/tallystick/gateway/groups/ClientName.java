@@ -1,4 +1,4 @@
 package org.tallystick.gateway.groups;
 
-/** All that ties a consumer's connection for its group to the one on which it reads. Several consumers may have the same. */
+/** Several clients may have the same, so it never decides where a group goes on. */
 public record ClientName(String host, String clientId) {}

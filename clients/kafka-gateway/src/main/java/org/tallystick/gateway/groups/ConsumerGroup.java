@@ -1,9 +1,11 @@
 package org.tallystick.gateway.groups;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,11 @@ final class ConsumerGroup {
     /** Those of its topics in which its members have been told where to go on. */
     private final Set<String> resumedTopics = new HashSet<>();
 
+    final Introductions introductions = new Introductions();
+
+    /** For the IDs of new members. See {@link RunOrigins}. */
+    long origin;
+
     private final AwaitedConsumers awaited;
     private final LongConsumer onRunEnded;
 
@@ -91,14 +98,28 @@ final class ConsumerGroup {
         this.generation = wasInherited ? awaited.generation + 1 : 0;
     }
 
-    /** Whether one of its consumers has that caller's host and client ID, and partitions in all these topics. */
-    boolean hasConsumerLike(GroupCoordinator.Caller caller, List<TopicPartition> partitions) {
-        Set<String> topics = partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
-        return !topics.isEmpty()
+    Map<TopicPartition, GroupConsumer> ownersOf(List<TopicPartition> partitions) {
+        var owners = new HashMap<TopicPartition, GroupConsumer>();
+        consumers.values().forEach(consumer -> consumer.assigned().forEach(its -> owners.put(its, consumer)));
+        owners.keySet().retainAll(Set.copyOf(partitions));
+        return owners;
+    }
+
+    boolean hasOneOwnerOf(List<TopicPartition> partitions) {
+        return !partitions.isEmpty()
                 && consumers.values().stream()
-                        .anyMatch(consumer -> consumer.clientHost.equals(caller.host())
-                                && consumer.clientId.equals(caller.clientId())
-                                && consumer.assignedCounts().keySet().containsAll(topics));
+                        .anyMatch(consumer -> Set.copyOf(consumer.assigned()).containsAll(partitions));
+    }
+
+    /** See {@link Introductions}. A question about the partitions of several members is none of theirs. */
+    boolean mustAskAgain(Collection<GroupConsumer> owners) {
+        return Set.copyOf(owners).size() == 1
+                && introductions.mustAskAgain(owners.iterator().next().id);
+    }
+
+    /** Also of the consumers that are awaited. */
+    List<Long> hashesOfIds() {
+        return Stream.concat(awaited.traces(), traces()).map(ConsumerTrace::id).toList();
     }
 
     void onResumed(List<TopicPartition> partitions, List<RecoveryWatch.Premise> premises) {
@@ -171,13 +192,13 @@ final class ConsumerGroup {
         if (JoinGroupRequest.requiresKnownMemberId(request, version)) {
             return CompletableFuture.completedFuture(new JoinGroupResponseData()
                     .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
-                    .setMemberId(offered.offerTo(caller.clientId())));
+                    .setMemberId(offered.offerTo(caller.clientId(), origin)));
         }
         GroupConsumer consumer = consumers.get(request.memberId());
         if (consumer == null) {
             boolean wasAwaited = awaited.remove(request.memberId(), request.groupInstanceId());
             consumer = new GroupConsumer(
-                    request.memberId().isEmpty() ? OfferedIds.newId(caller.clientId()) : request.memberId(),
+                    request.memberId().isEmpty() ? OfferedIds.newId(caller.clientId(), origin) : request.memberId(),
                     caller,
                     request);
             consumer.hasRun = wasAwaited;
@@ -216,6 +237,7 @@ final class ConsumerGroup {
         consumer.assignment = earlier.assignment;
         consumer.heardAtMillis = nowMillis;
         consumers.remove(earlier.id);
+        introductions.onGone(earlier.id);
         earlier.release();
         onGone(earlier);
         consumer.hasRun = true;
@@ -290,6 +312,7 @@ final class ConsumerGroup {
 
     private void remove(GroupConsumer consumer, Errors why, long nowMillis) {
         consumers.remove(consumer.id);
+        introductions.onGone(consumer.id);
         consumer.release();
         consumer.turnAway(why, nowMillis);
         rebalance(nowMillis);

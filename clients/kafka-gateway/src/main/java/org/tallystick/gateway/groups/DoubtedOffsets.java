@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
@@ -62,6 +61,7 @@ final class DoubtedOffsets {
     private final Bookmarks saved;
     private final Set<String> begunTopics;
     private final Map<TopicPartition, Bookmark> starts = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, Bookmark> runStarts = new ConcurrentHashMap<>();
     private final Map<TopicPartition, Integer> leaderEpochs = new ConcurrentHashMap<>();
     private final Set<RecoveryWatch.Premise> premises = ConcurrentHashMap.newKeySet();
     private final Map<TableNote, Integer> firstStarts = new ConcurrentHashMap<>();
@@ -86,21 +86,22 @@ final class DoubtedOffsets {
     }
 
     /** Where a consumer goes on in these partitions. */
-    CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, Predicate<TopicPartition> hasJustBegun) {
+    CompletableFuture<Resumed> resolve(List<TopicPartition> partitions, long origin) {
         if (caller.hasJoined() && positions.isWithANativeReader()) {
             firstStarts.put(TableNote.ofStartAfterAReader(group), 1);
         }
-        return findStarts(partitions, hasJustBegun)
+        return findStarts(partitions, origin)
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfLongOutdated))
                 .thenCompose(_ -> Futures.forEach(partitions, this::watchForItsConsumer))
                 .thenCompose(_ ->
                         Futures.forEach(partitions, asked -> setBackIfLost(asked, last -> onChecked(asked, last))))
                 .thenCompose(_ -> Futures.forEach(partitions, this::noteRecoveryIfUnbegun))
-                .thenApply(_ -> new Resumed(saved.with(starts), leaderEpochs, Map.of(), List.copyOf(premises)));
+                .thenApply(
+                        _ -> new Resumed(saved.with(starts), runStarts, leaderEpochs, Map.of(), List.copyOf(premises)));
     }
 
     /** For tools, which would otherwise count the lag from a lost offset, and take the end where a consumer is given the start. */
-    CompletableFuture<Resumed> resolveAll(Bookmarks all, Predicate<TopicPartition> hasJustBegun) {
+    CompletableFuture<Resumed> resolveAll(Bookmarks all, long origin) {
         Set<String> topics =
                 all.byPartition().keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet());
         Set<TopicPartition> unbegun = ConcurrentHashMap.newKeySet();
@@ -111,22 +112,20 @@ final class DoubtedOffsets {
                                         .mapToObj(index -> new TopicPartition(name, index))
                                         .filter(partition -> !hasOffset(partition))
                                         .forEach(unbegun::add))))
-                .thenCompose(_ -> findStarts(List.copyOf(unbegun), hasJustBegun))
+                .thenCompose(_ -> findStarts(List.copyOf(unbegun), origin))
                 .thenCombine(
                         Futures.forEach(all.byPartition().keySet(), asked -> setBackIfLost(asked, _ -> {})),
-                        (_, _) -> new Resumed(all.with(starts), Map.of(), Map.of(), List.of()));
+                        (_, _) -> new Resumed(all.with(starts), runStarts, Map.of(), Map.of(), List.of()));
     }
 
-    private CompletableFuture<?> findStarts(List<TopicPartition> partitions, Predicate<TopicPartition> hasJustBegun) {
-        List<TopicPartition> rebalanced =
-                partitions.stream().filter(hasJustBegun.negate()).toList();
+    private CompletableFuture<?> findStarts(List<TopicPartition> partitions, long origin) {
         return positions
                 .warningsAbout(partitions, app.client())
                 .thenCompose(warnings -> Futures.forEach(warnings, this::heed))
                 .thenCompose(_ -> Futures.forEach(partitions, this::startIfAdded))
                 .thenCompose(_ -> Futures.forEach(positions.isMoved() ? partitions : List.of(), this::startIfCopied))
-                .thenCompose(_ -> Futures.forEach(rebalanced, this::goOnIfRunning))
-                .thenCompose(_ -> startIfRecovered(rebalanced));
+                .thenCompose(_ -> Futures.forEach(partitions, this::goOnIfRunning))
+                .thenCompose(_ -> startIfRecovered(partitions, origin));
     }
 
     /** What is to be noted where {@link #resolve} has found the group to be new. */
@@ -145,27 +144,36 @@ final class DoubtedOffsets {
                         : CompletableFuture.completedFuture(null)));
     }
 
-    private CompletableFuture<?> startIfRecovered(List<TopicPartition> partitions) {
+    /** Only a group that has run through the recovery is known not to be new. */
+    private CompletableFuture<?> startIfRecovered(List<TopicPartition> partitions, long origin) {
         List<TopicPartition> unbegun = partitions.stream()
                 .filter(asked -> !hasOffset(asked)
+                        && !runStarts.containsKey(asked)
                         && Names.isValid(ReceiptTopics.partitionBehind(asked).topic()))
                 .toList();
-        if (unbegun.isEmpty()) {
+        if (unbegun.isEmpty() || origin == RunOrigins.NONE) {
             return CompletableFuture.completedFuture(null);
         }
-        return GroupPositions.mayBeLostInARecovery(app.client()).thenCompose(mayBeLost -> {
-            if (mayBeLost && caller.hasJoined()) {
-                LOG.warn(
-                        "The group {} of {} is given the start. {}",
-                        group,
-                        app.name(),
-                        new PositionWarning(PositionWarning.Reason.RECOVERY, unbegun));
-            }
-            return Futures.forEach(
-                    mayBeLost ? unbegun : List.of(),
-                    asked -> unlessUnreadable(startUnlessDown(asked)
-                            .thenAccept(start -> starts.put(asked, new Bookmark(start, null, RECOVERED_NOTE)))));
-        });
+        return GroupPositions.mayBeLostInARecovery(app.client())
+                .thenCompose(mayBeLost -> mayBeLost
+                        ? GroupPositions.recoveriesOfRegisters(app.client())
+                                .thenCompose(present -> startIfOlder(origin < present, unbegun))
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<List<Void>> startIfOlder(boolean isOlder, List<TopicPartition> unbegun) {
+        if (caller.hasJoined()) {
+            LOG.warn(
+                    "The group {} of {} {}. {}",
+                    group,
+                    app.name(),
+                    isOlder ? "is given the start" : "is taken for new, and begins where its own setting says",
+                    new PositionWarning(PositionWarning.Reason.RECOVERY, unbegun));
+        }
+        return Futures.forEach(
+                isOlder ? unbegun : List.of(),
+                asked -> unlessUnreadable(startUnlessDown(asked)
+                        .thenAccept(start -> starts.put(asked, new Bookmark(start, null, RECOVERED_NOTE)))));
     }
 
     private boolean hasOffset(TopicPartition asked) {
@@ -189,7 +197,7 @@ final class DoubtedOffsets {
                     return recoveries.keptUpTo(partition, begunAt, Math.max(0, begunIn), last.number());
                 })
                 .thenCombine(startUnlessDown(asked), Math::max)
-                .thenAccept(offset -> starts.put(asked, new Bookmark(offset, null, RUN_NOTE))));
+                .thenAccept(offset -> runStarts.put(asked, new Bookmark(offset, null, RUN_NOTE))));
     }
 
     /**

@@ -2,23 +2,31 @@ package org.tallystick.gateway.groups;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TableNote;
+import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.groups.Beginnings.Beginning;
 import org.tallystick.gateway.groups.GroupCoordinator.Caller;
+import org.tallystick.gateway.groups.OffsetMessages.Commit;
 import org.tallystick.gateway.groups.OffsetMessages.Resumed;
-import org.tallystick.gateway.groups.StartWatch.Beginning;
-import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.ledger.governance.Topic;
@@ -27,11 +35,15 @@ import org.tallystick.ledger.governance.Topic;
  * Stores where groups without an offset begin to read. One that has begun at a partition's end goes on there for as long as it runs. At
  * each rebalance, as when a gateway restarts, it would otherwise begin at the new end, and skip what lies between.
  *
+ * <p>No request states a group's {@code auto.offset.reset}. So an end is stored once the group has looked it up, but given only once one of
+ * its present members has been seen to begin at an end. Until then they are told of no offset. One that thereupon begins at a later end
+ * is served nothing, and its generation is ended.
+ *
  * <p>Any thread may call the public methods, and only the coordinator's the others.
  */
 public final class FirstReads {
-    private static final long LOOK_MILLIS = 50;
-    private static final long MAX_WAIT_MILLIS = 2 * StartWatch.TURN_MILLIS;
+    /** Some clients repeat a refused fetch at once. */
+    private static final long WITHHOLD_MILLIS = 250;
 
     /** A longer time between two ticks shows that the gateway was frozen. */
     static final long LAPSE_MILLIS = 2000;
@@ -44,7 +56,14 @@ public final class FirstReads {
     private final GatewayApp app;
     private final OffsetStore store;
     private final ScheduledExecutorService thread;
-    private final StartWatch watch = new StartWatch();
+    private final Function<String, ConsumerGroup> groups;
+    private final Consumer<String> endGeneration;
+    private final Beginnings beginnings = new Beginnings();
+    final RunOrigins origins = new RunOrigins();
+
+    /** The groups whose present run is known to begin at the end. */
+    private final Set<String> latest = new HashSet<>();
+
     private final UnstoredNotes unstored = new UnstoredNotes();
 
     /** Those that are not yet certified. */
@@ -56,119 +75,226 @@ public final class FirstReads {
     private long returnsUntilMillis = tickedAtMillis;
     private boolean mayHaveAbandonedRuns = true;
 
-    FirstReads(GatewayApp app, OffsetStore store, ScheduledExecutorService thread) {
+    FirstReads(
+            GatewayApp app,
+            OffsetStore store,
+            Function<String, ConsumerGroup> groups,
+            Consumer<String> endGeneration,
+            ScheduledExecutorService thread) {
         this.app = app;
         this.store = store;
+        this.groups = groups;
+        this.endGeneration = endGeneration;
         this.thread = thread;
     }
 
-    /** See {@link OffsetStore#resume}. Until its next rebalance a group has its starts in memory, and is shown only what it has committed. */
-    CompletableFuture<Resumed> resume(String group, int generation, List<TopicPartition> partitions, Caller caller) {
-        var client = new ClientName(caller.host(), caller.clientId());
-        return store.resume(group, partitions, caller, partition -> watch.hasBegunIn(generation, group, partition))
-                .thenCompose(resumed -> {
-                    unstored.add(client, resumed.unstored());
-                    List<TopicPartition> unbegun = partitions.stream()
-                            .filter(partition -> caller.hasJoined()
-                                    && !resumed.bookmarks().byPartition().containsKey(partition))
-                            .toList();
-                    return watchInTurn(group, generation, client, unbegun, GroupCoordinator.now() + MAX_WAIT_MILLIS)
-                            .thenApply(_ -> resumed);
-                });
-    }
-
-    private CompletableFuture<Void> watchInTurn(
-            String group, int generation, ClientName client, List<TopicPartition> partitions, long untilMillis) {
-        long nowMillis = GroupCoordinator.now();
-        synchronized (watch) {
-            if (nowMillis >= untilMillis || watch.isTurnOf(group, client, partitions, nowMillis)) {
-                watch.onToldOfNone(group, generation, client, partitions, nowMillis);
-                return CompletableFuture.completedFuture(null);
-            }
-        }
-        var pause = new CompletableFuture<Void>();
-        var _ = thread.schedule(() -> pause.complete(null), LOOK_MILLIS, TimeUnit.MILLISECONDS);
-        return pause.thenCompose(_ -> watchInTurn(group, generation, client, partitions, untilMillis));
-    }
-
-    /** Returns that answer, once what it shows is stored, or that has failed and is left to a later try. */
-    public CompletableFuture<ListOffsetsResponseData> onLookedUp(
-            ClientName client, long connection, ListOffsetsRequest request, ListOffsetsResponseData answer) {
-        if (!watch.watches(client)) {
-            return CompletableFuture.completedFuture(answer);
-        }
-        Set<TopicPartition> ends = request.topics().stream()
-                .flatMap(topic -> topic.partitions().stream()
-                        .filter(asked -> asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP)
-                        .map(asked -> new TopicPartition(topic.name(), asked.partitionIndex())))
-                .collect(Collectors.toSet());
-        var starts = new ArrayList<Beginning>();
-        long nowMillis = GroupCoordinator.now();
-        answer.topics()
-                .forEach(topic -> topic.partitions().forEach(found -> {
-                    var partition = new TopicPartition(topic.name(), found.partitionIndex());
-                    if (ends.contains(partition)) {
-                        starts.addAll(watch.onEndLookedUp(client, connection, partition, found.offset(), nowMillis));
-                    } else {
-                        watch.onOtherLookedUp(client, connection, partition, found.offset());
-                    }
-                }));
-        return note(starts, Map.of()).thenApply(_ -> answer);
-    }
-
-    /** Completes once what this fetch shows is stored, or that has failed and is left to a later try. */
-    public CompletableFuture<Void> onFetch(
-            ClientName client, long connection, ClientSoftware software, FetchRequestData fetch) {
-        var starts = new ArrayList<Beginning>();
-        var firstStarts = new HashMap<TableNote, Integer>();
-        if (watch.watches(client) || unstored.hasAnyOf(client)) {
-            for (var topic : fetch.topics()) {
-                firstStarts.putAll(unstored.take(client, topic.topic()));
-                for (var asked : topic.partitions()) {
-                    var partition = new TopicPartition(topic.topic(), asked.partition());
-                    starts.addAll(
-                            software == ClientSoftware.UNNAMED
-                                    ? watch.onFetchOnAnyConnection(client, partition, asked.fetchOffset())
-                                    : watch.onFetch(client, connection, partition, asked.fetchOffset()));
-                }
-            }
-        }
-        return note(starts, firstStarts);
-    }
-
-    private CompletableFuture<Void> note(List<Beginning> starts, Map<TableNote, Integer> firstStarts) {
-        if (starts.isEmpty() && firstStarts.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return Futures.forEach(
-                        starts,
-                        start -> app.topic(ReceiptTopics.topicBehind(
-                                        start.partition().topic()))
-                                .thenAcceptAsync(topic -> owe(start, topic), thread)
-                                // The topic has been deleted.
-                                .exceptionally(_ -> null))
+    /** See {@link OffsetStore#resume}. */
+    CompletableFuture<Resumed> resume(String group, List<TopicPartition> partitions, Caller caller) {
+        long origin = groups.apply(group).shownState() == ConsumerGroup.State.EMPTY
+                ? RunOrigins.NONE
+                : origins.of(group).orElse(0);
+        return store.resume(group, partitions, caller, origin)
                 .thenComposeAsync(
-                        _ -> {
-                            firstStarts.forEach((note, number) -> owed.put(note, (long) number));
-                            return storeOwed();
+                        resumed -> {
+                            unstored.add(new ClientName(caller.host(), caller.clientId()), resumed.unstored());
+                            return beginsAtTheEnd(group, resumed)
+                                    .thenApplyAsync(
+                                            isKnown -> tell(group, partitions, caller, resumed, isKnown), thread);
                         },
                         thread);
     }
 
-    private void owe(Beginning start, Topic topic) {
-        String name = start.partition().topic();
-        TopicPartition behind = ReceiptTopics.partitionBehind(start.partition());
-        TableNote.ofTopicRead(start.group(), name).ifPresent(note -> owed.put(note, 1L));
-        if (!start.mayBeAtTheEnd()) {
-            owed.put(TableNote.ofRunFromARecord(start.group(), name), 1L);
-            owed.put(TableNote.ofStartsAtARecord(start.group(), name), 1L);
-            return;
+    private CompletableFuture<Boolean> beginsAtTheEnd(String group, Resumed resumed) {
+        if (latest.contains(group) || resumed.runStarts().isEmpty()) {
+            return CompletableFuture.completedFuture(false);
         }
-        owed.put(TableNote.ofRunFrom(start.group(), start.partition()), start.offset() + 1);
-        owed.putIfAbsent(TableNote.ofRun(start.group(), name), (long) topic.partitionCount());
+        List<Long> members = groups.apply(group).hashesOfIds();
+        return OffsetStore.forConsumers(
+                        Futures.forEach(members, member -> store.has(TableNote.ofMemberFromTheEnd(group, member))))
+                .thenApply(each -> each.contains(true));
+    }
+
+    /** Until its next rebalance a group has its starts in memory, and is shown only what it has committed. */
+    private Resumed tell(
+            String name, List<TopicPartition> partitions, Caller caller, Resumed resumed, boolean beginsAtTheEnd) {
+        ConsumerGroup group = groups.apply(name);
+        int generation = group.generation();
+        Map<TopicPartition, GroupConsumer> owners = caller.hasJoined() ? group.ownersOf(partitions) : Map.of();
+        if (beginsAtTheEnd && !owners.isEmpty()) {
+            latest.add(name);
+        }
+        var given = new HashMap<>(resumed.runStarts());
+        // Nothing lies before 0, so any group may go on there.
+        given.entrySet()
+                .removeIf(start -> beginnings.wasToldIn(generation, name, start.getKey())
+                        || !(beginsAtTheEnd
+                                || latest.contains(name)
+                                || start.getValue().nextOffset() == 0));
+        Resumed told = resumed.with(given);
+        var unbegun = new HashMap<>(owners);
+        unbegun.keySet()
+                .removeIf(partition -> told.bookmarks().byPartition().containsKey(partition)
+                        || !beginnings.isToBeTold(name, generation, partition));
+        if (!caller.hasNamedItsGroup() && group.mustAskAgain(unbegun.values())) {
+            if (app.isSeveralBrokersTo(caller.software())) {
+                // That makes it ask for the brokers too, and where it has named its group it is shown only one.
+                caller.connection().close().run();
+            }
+            throw Errors.NOT_COORDINATOR.exception("Ask for the coordinator again, so that it sees where you begin.");
+        }
+        unbegun.forEach((partition, owner) -> {
+            Bookmark earlier = resumed.runStarts().get(partition);
+            beginnings.onToldOfNone(
+                    name, generation, owner.id, partition, earlier == null ? Beginnings.NONE : earlier.nextOffset());
+        });
+        return told;
+    }
+
+    public void onNamed(ReadingConnection connection) {
+        thread.execute(() -> groups.apply(connection.group()).introductions.onNamed(connection.number()));
+    }
+
+    void onAssigned(String group, int generation) {
+        beginnings.onAssigned(group, generation);
+    }
+
+    /** Returns that answer, once what it shows is stored, or that has failed and is left to a later try. */
+    public CompletableFuture<ListOffsetsResponseData> onLookedUp(
+            @Nullable ReadingConnection connection, ListOffsetsRequest request, ListOffsetsResponseData answer) {
+        if (connection == null) {
+            return CompletableFuture.completedFuture(answer);
+        }
+        Set<TopicPartition> askedForTheEnd = request.topics().stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .filter(asked -> asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP)
+                        .map(asked -> new TopicPartition(topic.name(), asked.partitionIndex())))
+                .collect(Collectors.toSet());
+        String group = connection.group();
+        var ends = new HashMap<TopicPartition, Long>();
+        var begun = new ArrayList<Beginning>();
+        answer.topics()
+                .forEach(topic -> topic.partitions().forEach(found -> {
+                    var partition = new TopicPartition(topic.name(), found.partitionIndex());
+                    boolean isTheEnd = askedForTheEnd.contains(partition);
+                    if (beginnings.onLookedUp(group, connection.number(), partition, found.offset(), isTheEnd)) {
+                        ends.put(partition, found.offset());
+                    }
+                    if (connection.fetchesElsewhere()) {
+                        beginnings
+                                .beginAt(group, connection.number(), partition, found.offset())
+                                .ifPresent(begun::add);
+                    }
+                }));
+        return note(group, ends, begun)
+                .thenCompose(_ -> begun.stream().anyMatch(Beginning::skips)
+                        ? withhold()
+                        : CompletableFuture.completedFuture(answer));
+    }
+
+    /** Serves the fetch, unless it would skip records. The answer waits until what it shows is stored, or that has failed. */
+    public CompletableFuture<FetchResponseData> onFetch(
+            ClientName client,
+            @Nullable ReadingConnection connection,
+            FetchRequestData fetch,
+            Supplier<CompletableFuture<FetchResponseData>> serve) {
+        var begun = new ArrayList<Beginning>();
+        var firstStarts = new HashMap<TableNote, Integer>();
+        boolean isWithheld = false;
+        for (var topic : fetch.topics()) {
+            firstStarts.putAll(unstored.take(client, topic.topic()));
+            if (connection != null) {
+                for (var asked : topic.partitions()) {
+                    var partition = new TopicPartition(topic.topic(), asked.partition());
+                    beginnings
+                            .onFetch(connection.group(), connection.number(), partition, asked.fetchOffset())
+                            .ifPresent(begun::add);
+                    isWithheld |= beginnings.isWithheld(connection.group(), partition);
+                }
+            }
+        }
+        var stored = CompletableFuture.allOf(
+                connection == null
+                        ? CompletableFuture.completedFuture(null)
+                        : note(connection.group(), Map.of(), begun),
+                noteFirstStarts(firstStarts));
+        return isWithheld ? withhold() : serve.get().thenCombine(stored, (answer, _) -> answer);
+    }
+
+    /** Call it before a member's commit is judged, which fails if this ends its generation. */
+    void onCommit(String group, Map<TopicPartition, Commit> commits) {
+        List<Beginning> begun = commits.entrySet().stream()
+                .flatMap(commit -> beginnings
+                        .onCommit(group, commit.getKey(), commit.getValue().offset())
+                        .stream())
+                .toList();
+        if (!begun.isEmpty()) {
+            onBegun(group, begun);
+        }
+    }
+
+    private <T> CompletableFuture<T> withhold() {
+        var refusal = new CompletableFuture<T>();
+        var _ = thread.schedule(
+                () -> refusal.completeExceptionally(
+                        Errors.NOT_LEADER_OR_FOLLOWER.exception("The group began earlier. Join it again.")),
+                WITHHOLD_MILLIS,
+                TimeUnit.MILLISECONDS);
+        return refusal;
+    }
+
+    private CompletableFuture<Void> noteFirstStarts(Map<TableNote, Integer> notes) {
+        return notes.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                                () -> notes.forEach((note, number) -> owed.put(note, (long) number)), thread)
+                        .thenComposeAsync(_ -> storeOwed(), thread);
+    }
+
+    private CompletableFuture<Void> note(String group, Map<TopicPartition, Long> ends, List<Beginning> begun) {
+        if (ends.isEmpty() && begun.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.runAsync(() -> onBegun(group, begun), thread)
+                .thenCompose(_ -> Futures.forEach(
+                        ends.entrySet(),
+                        end -> app.topic(ReceiptTopics.topicBehind(end.getKey().topic()))
+                                .thenAcceptAsync(topic -> oweEnd(group, end.getKey(), end.getValue(), topic), thread)
+                                // The topic has been deleted.
+                                .exceptionally(_ -> null)))
+                .thenComposeAsync(_ -> storeOwed(), thread);
+    }
+
+    private void oweEnd(String group, TopicPartition partition, long end, Topic topic) {
+        TopicPartition behind = ReceiptTopics.partitionBehind(partition);
+        TableNote.ofTopicRead(group, partition.topic()).ifPresent(note -> owed.put(note, 1L));
+        owed.merge(TableNote.ofRunFrom(group, partition), end + 1, Math::min);
+        owed.putIfAbsent(TableNote.ofRun(group, partition.topic()), (long) topic.partitionCount());
         owed.putIfAbsent(
-                TableNote.ofRunAt(start.group(), name, topic.groupOf(behind.partition())),
+                TableNote.ofRunAt(group, partition.topic(), topic.groupOf(behind.partition())),
                 app.recoveries().heardOf(behind.topic(), behind.partition()) + 1L);
+    }
+
+    private void onBegun(String group, List<Beginning> begun) {
+        var unusedEnds = new ArrayList<TableNote>();
+        for (Beginning start : begun) {
+            String topic = start.partition().topic();
+            if (!start.isAtTheEnd()) {
+                TableNote.ofTopicRead(group, topic).ifPresent(note -> owed.put(note, 1L));
+                owed.put(TableNote.ofRunFromARecord(group, topic), 1L);
+                owed.put(TableNote.ofStartsAtARecord(group, topic), 1L);
+                unusedEnds.add(TableNote.ofRunFrom(group, start.partition()));
+            } else if (start.offset() > 0) {
+                latest.add(group);
+                owed.put(TableNote.ofMemberFromTheEnd(group, ConsumerTrace.hashOf(start.member())), 1L);
+            }
+        }
+        if (!unusedEnds.isEmpty()) {
+            unusedEnds.forEach(owed::remove);
+            store.clear(group, unusedEnds);
+        }
+        if (begun.stream().anyMatch(Beginning::skips)) {
+            endGeneration.accept(group);
+        }
     }
 
     private CompletableFuture<Void> storeOwed() {
@@ -185,7 +311,8 @@ public final class FirstReads {
      */
     void onRunEnded(String group, boolean hasBeenFailed) {
         noteLapse(false);
-        watch.forget(group);
+        beginnings.forget(group);
+        latest.remove(group);
         if (hasBeenFailed) {
             mayHaveAbandonedRuns = true;
         } else {
@@ -197,6 +324,7 @@ public final class FirstReads {
         owed.keySet()
                 .removeIf(note ->
                         note.kind() == TableNote.Kind.RUN && note.group().equals(group));
+        origins.forget(group);
         store.endRunOf(group);
     }
 
@@ -224,6 +352,7 @@ public final class FirstReads {
         if (mayHaveAbandonedRuns
                 && GroupCoordinator.now() > Math.max(lapsedAtMillis + RETURN_MILLIS, returnsUntilMillis)) {
             mayHaveAbandonedRuns = false;
+            origins.keepOnly(running);
             var _ = store.endRunsExceptOf(running)
                     .whenCompleteAsync((_, error) -> mayHaveAbandonedRuns |= error != null, thread);
         }
@@ -231,7 +360,6 @@ public final class FirstReads {
 
     /** Call it now and then, while the claim is valid. */
     void tidy() {
-        var _ = note(watch.onTime(GroupCoordinator.now()), Map.of());
         if (!owed.isEmpty() && lastTry.isDone()) {
             var _ = storeOwed();
         }

@@ -1,15 +1,18 @@
 package org.tallystick.gateway.groups;
 
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
@@ -115,19 +118,30 @@ final class GroupConsumer {
         }
     }
 
-    /** By topic, one more than the highest partition that it is assigned. Empty if the assignment is not a consumer's. */
+    /** By topic, one more than the highest partition that it is assigned. */
     Map<String, Integer> assignedCounts() {
-        var counts = new HashMap<String, Integer>();
+        return assigned().stream()
+                .collect(Collectors.toMap(TopicPartition::topic, partition -> partition.partition() + 1, Math::max));
+    }
+
+    /** Empty if the assignment is not a consumer's. */
+    List<TopicPartition> assigned() {
+        if (!terms.protocolType().equals("consumer")) {
+            return List.of();
+        }
+        var partitions = new ArrayList<TopicPartition>();
         try {
             var in = new ByteReader(assignment);
             in.skip(Short.BYTES);
             for (int topics = in.u32(); topics > 0; topics--) {
                 String topic = in.string(Short.MAX_VALUE);
-                in.list(in.remaining(), ByteReader::u32).forEach(index -> counts.merge(topic, index + 1, Math::max));
+                in.list(in.remaining(), ByteReader::u32).stream()
+                        .filter(index -> index >= 0)
+                        .forEach(index -> partitions.add(new TopicPartition(topic, index)));
             }
-            return counts;
+            return partitions;
         } catch (MalformedException e) {
-            return Map.of();
+            return List.of();
         }
     }
 

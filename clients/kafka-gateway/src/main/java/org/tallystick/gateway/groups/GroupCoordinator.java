@@ -55,6 +55,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.tallystick.client.CopyNotes;
+import org.tallystick.client.GroupPositions;
 import org.tallystick.client.RollCall.Reading;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
@@ -70,6 +71,7 @@ import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.LastRecoveries;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.MirrorMakerIds;
 import org.tallystick.gateway.wire.StepQueue;
@@ -91,6 +93,7 @@ public final class GroupCoordinator {
      *
      * @param followsAnAnswer false if its connection has had no answer, so that all of that may have been held up
      * @param hasJoined whether it has joined a group on that connection, as no monitor does
+     * @param hasNamedItsGroup whether it has also asked for the coordinator on that connection, so that it has no other for that
      */
     public record Caller(
             String clientId,
@@ -99,9 +102,10 @@ public final class GroupCoordinator {
             ConnectionHandle connection,
             ClientSoftware software,
             boolean followsAnAnswer,
-            boolean hasJoined) {
+            boolean hasJoined,
+            boolean hasNamedItsGroup) {
         private Caller asAMember() {
-            return new Caller(clientId, host, memory, connection, software, followsAnAnswer, true);
+            return new Caller(clientId, host, memory, connection, software, followsAnAnswer, true, hasNamedItsGroup);
         }
     }
 
@@ -129,6 +133,7 @@ public final class GroupCoordinator {
     private final MovedGroups movedGroups;
     private final SessionClock clock;
     private final Future<?> ticks;
+    private CompletableFuture<Long> recoveries = CompletableFuture.completedFuture(0L);
     private boolean hasInherited;
     private long tickCount;
     private long tickedAtMillis;
@@ -142,7 +147,12 @@ public final class GroupCoordinator {
         this.order = new StepQueue(thread);
         this.sharedGroups = new SharedGroups(app, waiters, this::storeConsumers, thread);
         this.offsetStore = new OffsetStore(app, claim, sharedGroups, thread);
-        this.firstReads = new FirstReads(app, offsetStore, thread);
+        this.firstReads = new FirstReads(
+                app,
+                offsetStore,
+                this::activeGroup,
+                name -> activeGroup(name).endGeneration(clock.nowMillis()),
+                thread);
         this.movedGroups = new MovedGroups(offsetStore, thread);
         this.copiedTopics = new CopiedTopics(
                 app,
@@ -359,8 +369,26 @@ public final class GroupCoordinator {
         CompletableFuture<Offsets> ready = OffsetStore.forConsumers(Futures.attempt(() -> offsetsIn(request))
                 .thenCompose(offsets ->
                         (isHeartbeat ? claim.confirmedLately() : claim.confirmed()).thenApply(_ -> offsets)));
-        return order.then(() -> ready.thenApplyAsync(offsets -> route(request, caller, offsets), thread))
+        CompletableFuture<?> dated = request.data() instanceof JoinGroupRequestData join
+                        && join.memberId().isEmpty()
+                ? CompletableFuture.completedFuture(join.groupId()).thenComposeAsync(this::noteOriginOf, thread)
+                : CompletableFuture.completedFuture(null);
+        return order.then(() -> ready.thenCombineAsync(dated, (offsets, _) -> route(request, caller, offsets), thread))
                 .thenCompose(answer -> answer.thenApply(ApiMessage.class::cast));
+    }
+
+    /** Where that cannot be found out, the run counts as older than every recovery, and so skips nothing. */
+    private CompletableFuture<Void> noteOriginOf(String name) {
+        if (firstReads.origins.of(validName(name)).isPresent()
+                || activeGroup(name).shownState() != ConsumerGroup.State.EMPTY) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (recoveries.isDone()) {
+            recoveries = GroupPositions.recoveriesOfRegisters(app.client())
+                    .exceptionally(_ -> 0L)
+                    .completeOnTimeout(0L, LastRecoveries.PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return recoveries.thenAcceptAsync(origin -> firstReads.origins.lower(name, origin), thread);
     }
 
     /**
@@ -430,13 +458,11 @@ public final class GroupCoordinator {
             when !canList(join) ->
                 CompletableFuture.completedFuture(
                         new JoinGroupResponseData().setErrorCode(Errors.GROUP_MAX_SIZE_REACHED.code()));
-            case JoinGroupRequestData join ->
-                group(join.groupId()).join(join, request.version(), caller, offeredIds, clock.nowMillis());
+            case JoinGroupRequestData join -> join(join, request.version(), caller);
             // This answer gives the consumer its partitions.
-            case SyncGroupRequestData sync ->
-                group(sync.groupId()).sync(sync, clock.nowMillis()).thenComposeAsync(this::onceStored, thread);
+            case SyncGroupRequestData sync -> sync(sync);
             case HeartbeatRequestData beat ->
-                group(beat.groupId())
+                groupOf(beat.groupId(), beat.memberId())
                         .heartbeat(beat, clock.nowMillis())
                         .thenApply(outcome -> new HeartbeatResponseData().setErrorCode(outcome.code()));
             case LeaveGroupRequestData leave ->
@@ -463,6 +489,31 @@ public final class GroupCoordinator {
         };
     }
 
+    private CompletableFuture<JoinGroupResponseData> join(JoinGroupRequestData request, short version, Caller caller) {
+        ConsumerGroup group = groupOf(request.groupId(), request.memberId());
+        group.origin = firstReads.origins.of(request.groupId()).orElse(0);
+        return group.join(request, version, caller, offeredIds, clock.nowMillis());
+    }
+
+    private CompletableFuture<SyncGroupResponseData> sync(SyncGroupRequestData request) {
+        return group(request.groupId())
+                .sync(request, clock.nowMillis())
+                .thenComposeAsync(
+                        answer -> {
+                            if (answer.errorCode() == Errors.NONE.code()) {
+                                firstReads.onAssigned(request.groupId(), request.generationId());
+                            }
+                            return onceStored(answer);
+                        },
+                        thread);
+    }
+
+    private ConsumerGroup groupOf(String name, String memberId) {
+        ConsumerGroup group = group(name);
+        firstReads.origins.onHeard(name, memberId);
+        return group;
+    }
+
     private static String validName(String name) {
         if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
             throw new InvalidGroupIdException("A group's name has 1 to 255 characters.");
@@ -480,7 +531,8 @@ public final class GroupCoordinator {
 
     /** An empty one, which is not kept, if nobody has joined. */
     private ConsumerGroup activeGroup(String name) {
-        return groups.getOrDefault(name, new ConsumerGroup());
+        ConsumerGroup group = groups.get(name);
+        return group == null ? unjoined(name) : group;
     }
 
     private ConsumerGroup unjoined(String name) {
@@ -503,11 +555,15 @@ public final class GroupCoordinator {
 
     private CompletableFuture<OffsetCommitResponseData> commit(
             OffsetCommitRequestData request, Caller caller, Offsets offsets) {
-        Errors objection = group(request.groupId()).objectionToCommit(request, clock.nowMillis());
+        Map<TopicPartition, Commit> commits = OffsetMessages.commitsIn(request);
+        if (request.generationIdOrMemberEpoch()
+                == activeGroup(request.groupId()).generation()) {
+            firstReads.onCommit(request.groupId(), commits);
+        }
+        Errors objection = groupOf(request.groupId(), request.memberId()).objectionToCommit(request, clock.nowMillis());
         if (objection != Errors.NONE) {
             throw objection.exception();
         }
-        Map<TopicPartition, Commit> commits = OffsetMessages.commitsIn(request);
         commits.keySet().retainAll(offsets.bookmarks.keySet());
         commitOrder.admit(request, commits, caller);
         OffsetCommitResponseData answer = OffsetMessages.answerTo(request, offsets.objections);
@@ -534,10 +590,10 @@ public final class GroupCoordinator {
     }
 
     private CompletableFuture<Resumed> resume(String name, List<TopicPartition> partitions, Caller asker) {
-        // After an error, a member asks again on a new connection.
-        Caller caller = activeGroup(name).hasConsumerLike(asker, partitions) ? asker.asAMember() : asker;
+        // After an error, a member asks again on a new connection, and only its partitions show whose that is.
+        Caller caller = activeGroup(name).hasOneOwnerOf(partitions) ? asker.asAMember() : asker;
         return firstReads
-                .resume(name, activeGroup(name).generation(), partitions, caller)
+                .resume(name, partitions, caller)
                 .thenApplyAsync(
                         resumed -> {
                             if (caller.hasJoined()) {

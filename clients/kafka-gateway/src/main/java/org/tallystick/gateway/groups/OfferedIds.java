@@ -14,13 +14,14 @@ final class OfferedIds {
 
     private final SequencedSet<Long> hashes = new LinkedHashSet<>();
 
-    static String newId(String clientId) {
-        return clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH)) + "-" + UUID.randomUUID();
+    static String newId(String clientId, long origin) {
+        return clientId.substring(0, Math.min(clientId.length(), MAX_CLIENT_ID_LENGTH)) + "-" + UUID.randomUUID()
+                + RunOrigins.suffixOf(origin);
     }
 
     /** The oldest offer makes room. Its consumer then asks for another. */
-    String offerTo(String clientId) {
-        String id = newId(clientId);
+    String offerTo(String clientId, long origin) {
+        String id = newId(clientId, origin);
         hashes.add(ConsumerTrace.hashOf(id));
         if (hashes.size() > MAX_OFFERS) {
             hashes.removeFirst();

@@ -43,14 +43,20 @@ final class OffsetMessages {
     /**
      * Where a consumer goes on, with the epochs by which it can notice a later loss.
      *
+     * @param runStarts the ends at which its run has begun, if its setting is {@code latest}. They are not among the bookmarks
      * @param unstored the notes of its first start that have found no room
      * @param premises of the offsets whose loss the consumer would not notice
      */
     record Resumed(
             Bookmarks bookmarks,
+            Map<TopicPartition, Bookmark> runStarts,
             Map<TopicPartition, Integer> leaderEpochs,
             Map<TableNote, Integer> unstored,
-            List<RecoveryWatch.Premise> premises) {}
+            List<RecoveryWatch.Premise> premises) {
+        Resumed with(Map<TopicPartition, Bookmark> starts) {
+            return new Resumed(bookmarks.with(starts), runStarts, leaderEpochs, unstored, premises);
+        }
+    }
 
     static Map<TopicPartition, Commit> commitsIn(OffsetCommitRequestData request) {
         var commits = new HashMap<TopicPartition, Commit>();

@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
@@ -101,36 +100,31 @@ final class OffsetStore {
     /**
      * Like {@link #read}, for a consumer that goes on in these partitions. It is given no offset by which it could skip records unawares.
      *
-     * @param hasJustBegun whether the group has had no rebalance since it began in a partition
+     * @param origin of its run, as {@link RunOrigins} has it
      */
-    CompletableFuture<Resumed> resume(
-            String group, List<TopicPartition> partitions, Caller caller, Predicate<TopicPartition> hasJustBegun) {
+    CompletableFuture<Resumed> resume(String group, List<TopicPartition> partitions, Caller caller, long origin) {
         return read(group)
                 .thenComposeAsync(
                         positions -> {
                             noteUseOf(group);
-                            return forConsumers(resolve(group, positions, partitions, caller, hasJustBegun));
+                            return forConsumers(resolve(group, positions, partitions, caller, origin));
                         },
                         thread);
     }
 
     private CompletableFuture<Resumed> resolve(
-            String group,
-            GroupPositions positions,
-            List<TopicPartition> partitions,
-            Caller caller,
-            Predicate<TopicPartition> hasJustBegun) {
+            String group, GroupPositions positions, List<TopicPartition> partitions, Caller caller, long origin) {
         var doubted = new DoubtedOffsets(
                 app, checked, topic -> CopyNotes.mayBeACopy(topic, this::has), group, positions, caller);
         if (partitions.isEmpty()) {
-            return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, hasJustBegun));
+            return deleted.leaveOutOf(positions.bookmarks()).thenCompose(all -> doubted.resolveAll(all, origin));
         }
         Set<String> contested = partitions.stream()
                 .filter(_ -> positions.nativeSaves() > 0)
                 .map(TopicPartition::topic)
                 .filter(Names::isValid)
                 .collect(Collectors.toSet());
-        return doubted.resolve(partitions, hasJustBegun)
+        return doubted.resolve(partitions, origin)
                 .thenCombine(sharedGroups.requireNone(group, contested, caller), (resumed, _) -> resumed)
                 .thenComposeAsync(
                         resumed -> tableOf(group)
@@ -140,7 +134,11 @@ final class OffsetStore {
                                     var unstored = new HashMap<>(doubted.firstStarts());
                                     unstored.keySet().removeIf(note -> table.numberOf(note) > 0);
                                     return new Resumed(
-                                            resumed.bookmarks(), resumed.leaderEpochs(), unstored, resumed.premises());
+                                            resumed.bookmarks(),
+                                            resumed.runStarts(),
+                                            resumed.leaderEpochs(),
+                                            unstored,
+                                            resumed.premises());
                                 }),
                         thread);
     }
@@ -164,6 +162,10 @@ final class OffsetStore {
         return forConsumers(Futures.forEach(
                         byTable.entrySet(), its -> tables.get(its.getKey()).store(its.getValue(), true))
                 .thenApply(_ -> null));
+    }
+
+    void clear(String group, List<TableNote> notes) {
+        holdReadsUntil(tableOf(group).clear(table -> table.withoutNotes(notes.stream())), group);
     }
 
     /** Its next consumers begin where their own settings say. */

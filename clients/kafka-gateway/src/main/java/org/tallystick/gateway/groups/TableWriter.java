@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.jspecify.annotations.Nullable;
@@ -215,10 +216,14 @@ final class TableWriter {
     }
 
     CompletableFuture<Void> clearNotesOf(String group, TableNote.Kind... kinds) {
+        return clear(table -> table.withoutNotesOf(group, kinds));
+    }
+
+    CompletableFuture<Void> clear(UnaryOperator<GroupTable> without) {
         StoredTable known = isWriting ? null : resultOf(held);
-        return known != null && known.table().withoutNotesOf(group, kinds).equals(known.table())
+        return known != null && without.apply(known.table()).equals(known.table())
                 ? CompletableFuture.completedFuture(null)
-                : edit((table, _) -> table.withoutNotesOf(group, kinds));
+                : edit((table, _) -> without.apply(table));
     }
 
     CompletableFuture<Void> endRunsExceptOf(Set<String> running) {

@@ -33,10 +33,6 @@ final class UnstoredNotes {
         }
     }
 
-    synchronized boolean hasAnyOf(ClientName client) {
-        return byTopic.containsKey(client);
-    }
-
     synchronized Map<TableNote, Integer> take(ClientName client, String topic) {
         var its = byTopic.get(client);
         Map<TableNote, Integer> taken = its == null ? null : its.remove(topic);

@@ -242,4 +242,9 @@ public final class GatewayApp {
     public boolean allows(Topic topic, Right right) {
         return topic.access().of(right).includes(member, id.name());
     }
+
+    /** Whether that client may know a broker here for each group of nodes. */
+    public boolean isSeveralBrokersTo(ClientSoftware software) {
+        return software.takesBrokersAtOneAddress() && client().roster().groups().size() > 1;
+    }
 }

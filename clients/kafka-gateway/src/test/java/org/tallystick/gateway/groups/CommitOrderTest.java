@@ -33,7 +33,14 @@ class CommitOrderTest {
     @SuppressWarnings("NullAway")
     private static Caller callerOn(long connection, String clientId) {
         return new Caller(
-                clientId, "", null, new ConnectionHandle(connection, () -> {}), ClientSoftware.OTHER, true, false);
+                clientId,
+                "",
+                null,
+                new ConnectionHandle(connection, () -> {}),
+                ClientSoftware.OTHER,
+                true,
+                false,
+                false);
     }
 
     @Test

@@ -66,7 +66,14 @@ class ConsumerGroupTest {
                 .setSessionTimeoutMs(10_000);
         terms.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
         var caller = new GroupCoordinator.Caller(
-                "desk", "", AmpleMemory.SHARE, new ConnectionHandle(1, () -> {}), ClientSoftware.UNNAMED, true, true);
+                "desk",
+                "",
+                AmpleMemory.SHARE,
+                new ConnectionHandle(1, () -> {}),
+                ClientSoftware.UNNAMED,
+                true,
+                true,
+                false);
         var answer = running.join(terms, (short) 2, caller, new OfferedIds(), 0);
         running.onTime(1000);
         return answer.resultNow().memberId();

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,7 +29,7 @@ class LostPositionsTest {
     private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
 
     @Test
-    void neitherKindOfReaderIsTakenForNew(@TempDir Path folder) throws IOException {
+    void aRunningGroupAndANativeReaderAreNotTakenForNew(@TempDir Path folder) throws IOException {
         Founding.onLoopback(folder.resolve("exchange"), BackupsOfGroupOne.ALL.size(), 2);
         try (GatewayRig rig = GatewayRig.withNodesInThisJvm(folder)) {
             assertThat(rig.client.createTopic("first", 32).join().topic().groups())
@@ -37,26 +40,47 @@ class LostPositionsTest {
             // This member has no registers yet, so they go to the emptier group.
             Path app = rig.newProfile(1, "desk");
             int port = GatewayRig.freePort();
-            String[] settings = {"group.id=billing", "bootstrap.servers=127.0.0.1:" + port};
-            try (var _ = rig.startGateway(port, app).awaitOutput("ready:");
-                    var consumer = rig.consumer(settings)) {
-                assertThat(rig.client
-                                .topic(Register.topicOf(rig.exchange.roster().memberName(1)))
-                                .join()
-                                .groups())
-                        .containsExactly(1);
-                BackupsOfGroupOne.backUp(rig);
-                resumeAtTheEnd(app);
-                rig.produce(ORDERS.topic(), 0, 3);
-                consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(1)), GatewayRig.PATIENCE);
-            }
-            BackupsOfGroupOne.restoreAndRecover(rig);
+            String[] settings = {
+                "group.id=billing",
+                "auto.offset.reset=latest",
+                "enable.auto.commit=false",
+                "bootstrap.servers=127.0.0.1:" + port
+            };
+            try (var member = rig.consumer(settings)) {
+                try (var _ = rig.startGateway(port, app).awaitOutput("ready:")) {
+                    assertThat(rig.client
+                                    .topic(Register.topicOf(
+                                            rig.exchange.roster().memberName(1)))
+                                    .join()
+                                    .groups())
+                            .containsExactly(1);
+                    BackupsOfGroupOne.backUp(rig);
+                    resumeAtTheEnd(app);
+                    try (var producer = rig.producer()) {
+                        IntStream.range(0, 3)
+                                .forEach(_ -> producer.send(new ProducerRecord<>(ORDERS.topic(), 0, null, "order")));
+                    }
+                    member.subscribe(List.of(ORDERS.topic()));
+                    GatewayRig.until(
+                            "it had joined",
+                            () -> member.poll(Duration.ofMillis(100)).isEmpty()
+                                    && !member.assignment().isEmpty());
+                    member.commitSync(Map.of(ORDERS, new OffsetAndMetadata(1)), GatewayRig.PATIENCE);
+                }
+                BackupsOfGroupOne.restoreAndRecover(rig);
 
-            try (var _ = rig.startGateway(port, app).awaitOutput("ready:");
-                    var consumer = rig.consumer(settings)) {
-                assertThat(consumer.committed(Set.of(ORDERS), GatewayRig.PATIENCE)
-                                .get(ORDERS))
-                        .returns(0L, OffsetAndMetadata::offset);
+                try (var _ = rig.startGateway(port, app).awaitOutput("ready:");
+                        var fresh = rig.consumer(
+                                "group.id=fresh", "auto.offset.reset=latest", "bootstrap.servers=127.0.0.1:" + port)) {
+                    assertThat(GatewayRig.poll(member, 3).getFirst().offset()).isZero();
+                    fresh.subscribe(List.of(ORDERS.topic()));
+                    GatewayRig.until("it had joined", () -> {
+                        assertThat(fresh.poll(Duration.ofMillis(100))).isEmpty();
+                        return !fresh.assignment().isEmpty();
+                    });
+                    assertThat(fresh.position(ORDERS, GatewayRig.PATIENCE)).isEqualTo(3);
+                    member.close();
+                }
             }
             assertThatThrownBy(() -> resumeAtTheEnd(app)).hasMessageContaining("a recovery has lost its position");
         }

@@ -626,7 +626,6 @@ class ResumedOffsetsTest {
     }
 
     @Test
-    @KnownBug("CONN-1111")
     void aGroupThatChangesToEarliestWhileItsGatewayIsDownGetsItsBacklog() throws IOException {
         assertThat(firstOffsetsAroundAnOutage("earliest", "shared").getLast()).isZero();
     }

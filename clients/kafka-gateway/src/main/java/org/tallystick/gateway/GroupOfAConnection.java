@@ -1,0 +1,73 @@
+package org.tallystick.gateway;
+
+import java.util.List;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.groups.ReadingConnection;
+import org.tallystick.gateway.wire.ClientSoftware;
+
+/** What one connection's questions for a coordinator show: whose it is, and whether its client reads on it. Only its thread calls it. */
+final class GroupOfAConnection {
+    /** The first may have been under way while the answer about the brokers was. */
+    private static final int QUESTIONS_AFTER_ONE_BROKER = 2;
+
+    /** librdkafka often asks twice as it starts. */
+    private static final int MAX_REFERRALS = 3;
+
+    private final long connection;
+    private @Nullable String group;
+    private int referrals;
+
+    /** Since it was shown each gateway as one broker. Negative if it has not been. */
+    private int questions = -1;
+
+    GroupOfAConnection(long connection) {
+        this.connection = connection;
+    }
+
+    void onQuestion(FindCoordinatorRequest find) {
+        List<String> keys = find.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION
+                ? List.of(find.data().key())
+                : find.data().coordinatorKeys();
+        group = keys.size() == 1 && find.data().keyType() == CoordinatorType.GROUP.id() ? keys.getFirst() : null;
+    }
+
+    /** Whether it has only ever come back with that question. P8: kafkajs, which stops if it is hung up on there, sends others in between. */
+    boolean isReferredTooOften() {
+        return ++referrals >= MAX_REFERRALS;
+    }
+
+    void onOtherRequest(AbstractRequest request) {
+        referrals = request instanceof MetadataRequest ? referrals : 0;
+    }
+
+    boolean isNamed() {
+        return group != null;
+    }
+
+    void onShownOneBroker() {
+        questions = Math.max(0, questions);
+    }
+
+    /**
+     * For a question of a client that may know several brokers at this gateway, and so read on other connections. One that still asks here
+     * when it knows only one has no other.
+     */
+    boolean isItsClientsOnlyOne() {
+        if (questions < 0 || ++questions < QUESTIONS_AFTER_ONE_BROKER) {
+            return false;
+        }
+        questions = -1;
+        return true;
+    }
+
+    @Nullable
+    ReadingConnection asAReader(ClientSoftware software, boolean hasJoined) {
+        return group == null
+                ? null
+                : new ReadingConnection(group, connection, hasJoined && software == ClientSoftware.UNNAMED);
+    }
+}

@@ -1,0 +1,189 @@
+package org.tallystick.gatewaysim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.gatewaysim.ScriptedMember.END;
+import static org.tallystick.gatewaysim.ScriptedMember.NO_OFFSET;
+import static org.tallystick.gatewaysim.ScriptedMember.START;
+
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Where a group without a commit goes on. Its partition has two records at first. */
+@SuppressWarnings("NullAway.Init")
+class GroupStartsTest extends GatewayStory {
+    private SimulatedGateway gateway;
+
+    private void start() {
+        gateway = startGateway(0);
+        createTopic(gateway, 1, Duration.ofDays(1));
+        publish();
+        publish();
+    }
+
+    private void publish() {
+        assertThat(produce(gateway, plainBatch("order"))).isEqualTo(Errors.NONE);
+    }
+
+    private ScriptedMember toldOfNone(String group) {
+        var member = new ScriptedMember(this, group, gateway);
+        assertThat(member.resume()).isEqualTo(NO_OFFSET);
+        return member;
+    }
+
+    private void restartAndPublish(ScriptedMember... returning) {
+        gateway.kill();
+        gateway = startGateway(0);
+        publish();
+        for (ScriptedMember member : returning) {
+            member.connectTo(gateway);
+        }
+    }
+
+    @Test
+    void aGroupGoesOnWhereItBeganThoughAnotherOfItsHostAndClientIdNeverFetches() {
+        start();
+        ScriptedMember paused = toldOfNone("paused");
+        ScriptedMember billing = toldOfNone("billing");
+        billing.beginAt(END);
+
+        restartAndPublish(paused, billing);
+
+        assertThat(billing.resume()).isEqualTo(2);
+        assertThat(paused.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    @Test
+    void aStrangerThatReadsFromTheStartSetsNoGroupBack() {
+        start();
+        ScriptedMember billing = toldOfNone("billing");
+        var stranger = new ScriptedMember(this, "none", gateway);
+
+        stranger.beginAt(START);
+        billing.beginAt(END);
+        stranger.beginAt(START);
+        publish();
+
+        assertThat(billing.resume()).isEqualTo(2);
+    }
+
+    @Test
+    void aStrangerThatBeginsAtTheEndIsNotTakenForAGroupThatHasYetToBegin() {
+        start();
+        ScriptedMember audit = toldOfNone("audit");
+
+        new ScriptedMember(this, "none", gateway).beginAt(END);
+
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    @Test
+    void aGroupThatHasMeasuredItsLagStillBeginsAtTheStart() {
+        start();
+        ScriptedMember audit = toldOfNone("audit");
+        audit.lookUp(END);
+
+        restartAndPublish(audit);
+
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+        audit.lookUp(END);
+        assertThat(audit.beginAt(START)).isEqualTo(Errors.NONE);
+        assertThat(audit.beginAt(END)).as("once it has caught up").isEqualTo(Errors.NONE);
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    @Test
+    void aGroupThatHadOnlyLookedUpTheEndIsSentBackThereBeforeItIsServed() {
+        start();
+        ScriptedMember billing = toldOfNone("billing");
+        billing.lookUp(END);
+
+        restartAndPublish(billing);
+
+        assertThatItIsSentBack(billing);
+    }
+
+    @Test
+    void aSuccessorThatBeginsAtTheEndIsSentBackToWhereItsGroupBegan() {
+        start();
+        toldOfNone("billing").beginAt(END);
+
+        restartAndPublish();
+
+        assertThatItIsSentBack(new ScriptedMember(this, "billing", gateway));
+    }
+
+    private void assertThatItIsSentBack(ScriptedMember member) {
+        assertThat(member.resume()).isEqualTo(NO_OFFSET);
+        assertThat(member.beginAt(END)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(member.fetch(3)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(member.heartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(member.resume()).isEqualTo(2);
+        assertThat(member.fetch(2)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aSuccessorCannotCommitTheLaterEndBeforeItsFirstFetch() {
+        start();
+        toldOfNone("billing").beginAt(END);
+        restartAndPublish();
+        ScriptedMember successor = toldOfNone("billing");
+
+        assertThat(successor.commit(successor.lookUp(END))).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(successor.resume()).isEqualTo(2);
+    }
+
+    @Test
+    void aSuccessorThatBeginsAtTheStartGetsItsBacklogAtEveryRebalance() {
+        start();
+        toldOfNone("billing").beginAt(END);
+        restartAndPublish();
+
+        ScriptedMember successor = toldOfNone("billing");
+
+        assertThat(successor.beginAt(START)).isEqualTo(Errors.NONE);
+        assertThat(successor.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    @Test
+    void kafkajsBeginsWithItsLookUp() {
+        start();
+        var billing = new ScriptedMember(this, "billing", gateway);
+        billing.shareAConnection();
+        assertThat(billing.resume()).isEqualTo(NO_OFFSET);
+        billing.lookUp(END);
+        publish();
+
+        assertThat(billing.resume()).isEqualTo(2);
+    }
+
+    @Test
+    void aClientThatLooksUpBothEndsWhereItHasJoinedBeginsWhereItFetchesThere() {
+        start();
+        var audit = new ScriptedMember(this, "audit", gateway);
+        audit.shareAConnection();
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+        audit.lookUp(END);
+        audit.beginAt(START);
+
+        assertThat(audit.resume()).isEqualTo(NO_OFFSET);
+    }
+
+    @Test
+    void afterARecoveryOnlyAGroupThatHasRunThroughItIsGivenTheStart() {
+        start();
+        pass(Duration.ofSeconds(1));
+        var backups = simulation.backUp();
+        ScriptedMember running = toldOfNone("running");
+        running.beginAt(END);
+        assertThat(running.commit(2)).isEqualTo(Errors.NONE);
+
+        simulation.recoverFrom(backups);
+        restartAndPublish(running);
+
+        assertThat(running.resume()).isZero();
+        ScriptedMember fresh = toldOfNone("fresh");
+        restartAndPublish(fresh);
+        assertThat(fresh.resume()).isEqualTo(NO_OFFSET);
+    }
+}
